@@ -311,7 +311,7 @@ func (c *call) batchWriteItem(r *batchWriteRequest) error {
 		return err
 	}
 	var parts []*part
-	batch := &api.BatchWriteRequest{}
+	batch, excused := &api.BatchWriteRequest{}, &api.BatchWriteRequest{}
 	for given, writes := range sorted(r.RequestItems) {
 		t, err := c.withTable(onTable{&given}.name(), func(t table) (err error) {
 			seen := distinct{}
@@ -332,12 +332,19 @@ func (c *call) batchWriteItem(r *batchWriteRequest) error {
 				w.Op, w.Key = api.WriteRequest_DELETE, b.DeleteRequest.Key.Doc
 			}
 			batch.Writes = append(batch.Writes, c.identify(w)) // An id is tied to its record, so all may have the same.
+			if c.excused && b.check(t, distinct{}) != nil {
+				excused.Writes = append(excused.Writes, w)
+			}
 		}
 	}
-	reply, err := c.backend.BatchWrite(c.ctx, batch)
-	if err == nil {
-		err = batchFailure(reply.Results)
+	// A write whose check was waived passes only if an earlier try has made it. If not, the batch is invalid, and none of
+	// the others may be sent. So such writes go ahead alone. Under their id, it does no harm that they go again with the rest.
+	if len(excused.Writes) > 0 {
+		if _, err := c.writeAll(excused); err != nil {
+			return err
+		}
 	}
+	reply, err := c.writeAll(batch)
 	if err != nil {
 		return err
 	}
@@ -369,6 +376,14 @@ func (c *call) batchWriteItem(r *batchWriteRequest) error {
 		})
 	}
 	return c.answerCapacities(parts, r.metered)
+}
+
+func (c *call) writeAll(batch *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+	reply, err := c.backend.BatchWrite(c.ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	return reply, batchFailure(reply.Results)
 }
 
 // answerList adds a list of JSON texts, unless it is empty.

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
@@ -46,5 +47,41 @@ func TestOnlyAPromptChangeTakesTheTimeThatTheCatalogNames(t *testing.T) {
 				t.Errorf("%s: the catalog made %v", name, f.made)
 			}
 		})
+	}
+}
+
+// refusingPuts takes a put only if an earlier try has made it, as a shard does with an item that fits no index.
+type refusingPuts struct {
+	*fake
+	madeBefore, deleted bool
+}
+
+func (f *refusingPuts) BatchWrite(_ context.Context, batch *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+	reply := &api.BatchWriteReply{}
+	for _, w := range batch.Writes {
+		result := &api.WriteResult{Reply: &api.WriteReply{}}
+		if w.Op == api.WriteRequest_DELETE {
+			f.deleted = true
+		} else if !f.madeBefore {
+			result = &api.WriteResult{Error: api.Errorf(api.Error_INVALID, "it cannot be indexed")}
+		}
+		reply.Results = append(reply.Results, result)
+	}
+	return reply, nil
+}
+
+func TestARetriedBatchWithABadIndexKeyIsRefusedWhole(t *testing.T) {
+	const body = `{"RequestItems":{"orders":[{"DeleteRequest":{"Key":{"pk":{"S":"old"},"sk":{"N":"1"}}}},
+		{"PutRequest":{"Item":{"pk":{"S":"a"},"sk":{"N":"1"},"tag":{"NULL":true}}}}]}}`
+	for _, madeBefore := range []bool{false, true} {
+		f, r, w := &refusingPuts{fake: newFake(t), madeBefore: madeBefore}, newCall(t.Context(), "BatchWriteItem"), httptest.NewRecorder()
+		f.table.LocalIndexes = nil
+		r.Header.Set(invocationHeader, uuid.NewString())
+		r.Header.Set("X-Amz-Date", time.Now().UTC().Format("20060102T150405Z"))
+		r.Header.Set("Amz-Sdk-Request", "attempt=2")
+		Serve(t.Context(), f, nil, w, r, []byte(body), func() {})
+		if f.deleted != madeBefore || (w.Code == http.StatusOK) != madeBefore {
+			t.Errorf("made before: %v, deleted: %v, answer: %s", madeBefore, f.deleted, w.Body)
+		}
 	}
 }

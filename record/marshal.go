@@ -118,7 +118,19 @@ type SetOf[T any] struct {
 //
 // A record's names differ by case, so a struct's field takes only the name in its tag. One without a name
 // in its tag takes its own name, or failing that the record's only one that differs from it in case alone.
+//
+// An UnmarshalJSON method is given bytes as {"$bytes": ...}. If that fails, the record is read again with base64 text in their place.
 func Unmarshal(doc Doc, into any) error {
+	err := unmarshal(doc, into)
+	if err != nil && into != nil {
+		if respelled, _ := withBase64(Map(doc), reflect.TypeOf(into)).Map(); !bytes.Equal(respelled, doc) {
+			return unmarshal(respelled, into)
+		}
+	}
+	return err
+}
+
+func unmarshal(doc Doc, into any) error {
 	if p, ok := into.(*Doc); ok {
 		*p = bytes.Clone(doc)
 		return nil

@@ -59,3 +59,19 @@ func TestANumberIsWrittenAsEncodingJSONWritesIt(t *testing.T) {
 		t.Errorf("a number under that tag was read as %q (%v)", old.Quoted, err)
 	}
 }
+
+// unwrapping reads the record's own spelling of bytes.
+type unwrapping struct{ Hash []byte }
+
+func (u *unwrapping) UnmarshalJSON(text []byte) error {
+	var spelled struct{ Hash map[string][]byte }
+	err := json.Unmarshal(text, &spelled)
+	u.Hash = spelled.Hash["$bytes"]
+	return err
+}
+
+func TestAMethodMayReadTheRecordsOwnSpellingOfBytes(t *testing.T) {
+	u := unwrapping{[]byte("secret")}
+	readsBack(t, u)
+	readsBack(t, struct{ All []unwrapping }{[]unwrapping{u}})
+}

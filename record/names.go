@@ -83,9 +83,7 @@ func appendFor(dst []byte, v Value, t reflect.Type) (_ []byte, err error) {
 		if n, whole := v.Int(); whole {
 			v = Int(n)
 		}
-	case t == nil || !isMap && v.Kind() != KindList:
-	case unmarshalsItself(t):
-		v = withBase64(v, t)
+	case t == nil || !isMap && v.Kind() != KindList || unmarshalsItself(t):
 	case isMap && (t.Kind() == reflect.Struct || t.Kind() == reflect.Map):
 		return appendFieldsFor(dst, doc, t)
 	case !isMap && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array):

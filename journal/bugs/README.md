@@ -419,3 +419,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
 - [Open: tries at refused ids, false alarms and growing tokens](tries-at-ids-alarms-and-tokens.md)
 - [A retried invalid batch was refused after its other writes were made](bug-retried-invalid-batch-is-half-made.md)
+- [An UnmarshalJSON method could no longer read `$bytes` itself](bug-method-that-reads-bytes-itself.md)

@@ -61,6 +61,18 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 			finish(other)
 			return again()
 		}},
+		{"from line 4", func(m *bookmark) string {
+			finish(m)
+			abandoned, err := find(7, false, b, a)
+			must(t, err)
+			must(t, abandoned.save(bulk.Position{Lines: 1}))
+			return outcome(find(7, false, a))
+		}},
+		{"from line 4", func(m *bookmark) string {
+			finish(m)
+			must(t, os.Chtimes("in", time.Time{}, time.Unix(1, 0)))
+			return again()
+		}},
 		{"has been restored", func(*bookmark) string { return outcome(find(7, false, restored)) }},
 		{"has been restored", func(m *bookmark) string { finish(m); return outcome(find(8, false, restored)) }},
 		{"from line 1", func(m *bookmark) string { must(t, m.outdate()); return outcome(find(7, true, a)) }},

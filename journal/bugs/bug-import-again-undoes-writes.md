@@ -17,3 +17,6 @@ note.
 **Test.** `TestAnImportStartsOnlyFromAPlaceThatIsSure`, `TestAnImportNoticesThatItsLinesWereUndone`,
 `TestTheFirstLineWinsWhereverAnImportIsKilled`, `TestAValueThatALineGivesUpGoesToTheNextThatTakesIt` and
 `TestAnImportStopsWhileItsPipeIsQuiet`.
+
+A third test found that the bookmark of an abandoned import into a dropped table hid the note of a finished one. All of
+the files are now looked at, and a `touch` no longer makes a finished file new.

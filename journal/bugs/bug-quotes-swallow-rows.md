@@ -16,3 +16,6 @@ strict mode, so its output is checked for replacements.
 **Test.** `TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed`, `TestNoCellOfCSVChangesSilently`,
 `TestMongoDBsBareNumbersKeepEveryDigit`, `TestAnImportStopsAtOnceIfAnotherGivesAUniqueFieldAnotherKind` and
 `TestUTF16IsReadExactlyOrRefused`.
+
+A third test had `--if-absent` skip that first value. The look is now repeated after each batch until the table has a
+value, and those batches double in size. So about as many values may be written before the stop as were skipped.

@@ -104,6 +104,8 @@ type column struct {
 	seen           [shapes]sightings
 	// guessed says that a unique index has the field, and that neither the user nor a definition names its kind.
 	guessed bool
+	// given counts the values of such a column that have been read for writing.
+	given uint
 	// commas has the cells that are another number, or only then a number, if a comma is the decimal point.
 	commas sightings
 	// spellings is nil unless the column is a field of the key.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -142,8 +143,6 @@ type csvItems struct {
 	rows    *csvRows
 	columns []*column
 	held    func(fields []string) (Held, error)
-	// confirmed has the columns whose first value has been given.
-	confirmed []*column
 	// The items so far stand for this much of the input.
 	given item
 	// The next row has been read ahead, unless its cells are nil.
@@ -161,7 +160,7 @@ func (c *csvItems) next() (it item, err error) {
 	if it.lines = c.line - 1 - c.given.lines; it.lines == 0 {
 		it = item{lines: 1, bytes: int64(len(c.text))}
 		if it.doc, it.refusal = c.record(); it.refusal == nil {
-			it.confirm = c.confirmGuesses()
+			c.confirmGuesses(&it)
 		}
 		c.cells = nil
 	}
@@ -171,24 +170,30 @@ func (c *csvItems) next() (it item, err error) {
 
 // confirmGuesses looks at the table again after the first value of a unique field that no record had. Imports that run
 // side by side all find none at first. Each writes before it looks, so of two that differ, at least one sees that and stops.
-func (c *csvItems) confirmGuesses() func() error {
+// That value may be skipped or refused, so a batch also ends after the second, the fourth and so on.
+func (c *csvItems) confirmGuesses(it *item) {
 	var first []column
 	var names []string
 	for i, cell := range c.cells {
-		if filled(cell) && c.columns[i].guessed && len(c.columns[i].held) == 0 && !slices.Contains(c.confirmed, c.columns[i]) {
-			c.confirmed, first, names = append(c.confirmed, c.columns[i]), append(first, *c.columns[i]), append(names, c.columns[i].name)
+		if !filled(cell) || !c.columns[i].guessed || len(c.columns[i].held) > 0 {
+			continue
 		}
+		column := c.columns[i]
+		if column.given++; column.given == 1 {
+			first, names = append(first, *column), append(names, column.name)
+		}
+		it.endsBatch = it.endsBatch || bits.OnesCount(column.given) == 1
 	}
 	if first == nil {
-		return nil
+		return
 	}
-	return func() error {
+	it.confirm = func() (bool, error) {
 		held, err := c.held(names)
 		for _, column := range first {
 			column.held = held[column.name]
 			err = errors.Join(err, column.checkHeld())
 		}
-		return err
+		return len(held) == len(names), err
 	}
 }
 

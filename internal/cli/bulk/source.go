@@ -59,8 +59,10 @@ type item struct {
 	refusal      error
 	// parse, unless nil, has yet to work out those two. It may run on any goroutine, while the source goes on.
 	parse func() (record.Doc, error)
-	// confirm, unless nil, must pass once this item is written, before any later one is.
-	confirm func() error
+	// confirm, unless nil, must pass once this item's batch is written.
+	// It is repeated after each batch until it is settled.
+	confirm   func() (settled bool, _ error)
+	endsBatch bool
 }
 
 // parsed returns the item with its record or its refusal.

@@ -419,3 +419,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
 - [Open: tries at refused ids, false alarms and growing tokens](tries-at-ids-alarms-and-tokens.md)
 - [A retried invalid batch was refused after its other writes were made](bug-retried-invalid-batch-is-half-made.md)
+- [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)

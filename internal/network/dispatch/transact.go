@@ -51,7 +51,8 @@ func (d *Dispatcher) transact(
 		if refusal != nil {
 			return target{}, refusalOfRetry(view, req, refusal)
 		}
-		if !version.Lacks(view.Format, version.Format5) {
+		// Once the call has been placed, a probe may be sending the request at any time.
+		if places == nil && !version.Lacks(view.Format, version.Format5) {
 			sent.MaxReplyBytes = req.MaxReplyBytes
 		}
 		if places = found; home < 0 {

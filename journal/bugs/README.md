@@ -406,6 +406,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An empty set had two sizes during the upgrade](bug-empty-set-has-two-sizes-in-an-upgrade.md)
 - [An old node refused a new node's cursor of a count](bug-count-cursor-is-damaged-at-an-old-node.md)
 - [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)
+- [An export had one unique value twice, and half a transaction](bug-export-of-several-instants.md)
+- [A DynamoDB index took a name with a dot for a path](bug-dotted-name-matches-a-nested-attribute.md)
 - [A copy of format 3 with a stale birthmark became the cluster](bug-stale-birthmark-at-format-3.md)
 - [`init` began a second cluster while the first was calling another founder](bug-init-while-another-founder-is-called.md)
 - [Copies that were started by mistake turned their originals into copies](bug-mistaken-copy-disowns-its-original.md)
@@ -415,3 +417,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A hundred large writes to a dead shard kept out those to live shards](bug-stranded-calls-keep-their-turns.md)
 - [Checks and refusals were answered after their key had ended](bug-checks-outlive-their-key.md)
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
+- [Open: tries at refused ids, false alarms and growing tokens](tries-at-ids-alarms-and-tokens.md)
+- [A retried invalid batch was refused after its other writes were made](bug-retried-invalid-batch-is-half-made.md)
+- [An UnmarshalJSON method could no longer read `$bytes` itself](bug-method-that-reads-bytes-itself.md)
+- [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)

@@ -25,6 +25,7 @@ type laggingHost struct {
 func (h *laggingHost) View() *topology.View                  { return h.view }
 func (*laggingHost) ReceiveOn(int, api.NodeID, []byte) error { return nil }
 func (*laggingHost) Disconnected(api.NodeID)                 {}
+func (*laggingHost) Supplanted(api.NodeID)                   {}
 func (*laggingHost) Met(api.NodeID)                          {}
 
 func (h *laggingHost) CallFor(_ shardrpc.Parent, _ api.ShardID, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {

@@ -420,3 +420,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Open: tries at refused ids, false alarms and growing tokens](tries-at-ids-alarms-and-tokens.md)
 - [A retried invalid batch was refused after its other writes were made](bug-retried-invalid-batch-is-half-made.md)
 - [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)
+- [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)

@@ -82,7 +82,10 @@ func (p *process) transmit(node api.NodeID, frame []byte) {
 	case l.down(), p.detoursRoundCut(frame), l.noisy > 0 && p.chance(20), to.dark:
 	case to.disk.node != node && (q != nil || to.joining):
 		p.dial(to)
-		p.later(p.latency(), func() { p.host.Disconnected(node) })
+		p.later(p.latency(), func() {
+			p.host.Disconnected(node)
+			p.host.Supplanted(node)
+		})
 		if q != nil && p.host.View().Node(q.node) == nil {
 			p.later(p.latency(), func() { p.host.Met(q.node) })
 		}

@@ -99,6 +99,23 @@ func TestAClaimDoesNotWaitForWitnessesThatAreGivenUp(t *testing.T) {
 	}
 }
 
+func TestAClaimDoesNotWaitForWitnessesThatHaveComeBackEmpty(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 5)
+	patched := w.machines[0]
+	patched.stopAndWait()
+	w.forgetTruths(func(*api.Shard) bool { return true })
+	switchOff(w.machines[1:]...)
+	for _, m := range w.machines[1:] {
+		m.replaceDisk()
+		m.join(1)
+	}
+	patched.startAgain(false)
+	if claimant := patched.process; !w.wait(5*time.Second, func() bool { return patched.process != claimant }) {
+		w.fail("the claim still waits")
+	}
+}
+
 func TestAPlannedRebootOfAllMachinesServesUnaided(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithOneShard(t, 5)

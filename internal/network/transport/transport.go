@@ -37,6 +37,8 @@ type Host interface {
 	Disconnected(node api.NodeID)
 	// Met is told of a node of this cluster that the view does not list.
 	Met(node api.NodeID)
+	// Supplanted is told of a node at whose address another store answers under its name.
+	Supplanted(node api.NodeID)
 }
 
 // Transport is one node's end of all its connections.

@@ -33,6 +33,7 @@ type end struct {
 
 	view         atomic.Pointer[topology.View]
 	disconnected atomic.Int64
+	supplanted   atomic.Bool
 	revoked      revoked
 	mu           sync.Mutex
 	received     []uint64
@@ -43,7 +44,8 @@ type end struct {
 func (e *end) View() *topology.View    { return e.view.Load() }
 func (e *end) Disconnected(api.NodeID) { e.disconnected.Add(1) }
 
-func (e *end) Met(api.NodeID) {}
+func (e *end) Met(api.NodeID)        {}
+func (e *end) Supplanted(api.NodeID) { e.supplanted.Store(true) }
 
 func (e *end) ReceiveOn(lane int, _ api.NodeID, frame []byte) error {
 	e.mu.Lock()
@@ -400,4 +402,14 @@ func TestRevocationsTravelAheadOfFrames(t *testing.T) {
 			c.hangUp(io.EOF)
 		}
 	}
+}
+
+func TestAHostIsToldOfAnotherStoreUnderAPeersName(t *testing.T) {
+	a := start(t, cluster, &api.Node{Id: 1, Name: "a", Store: 11}, &Dialer{})
+	blank := start(t, 0, &api.Node{Name: "b", Store: 13}, &Dialer{})
+	a.knows(a.node, &api.Node{Id: 2, Name: "b", Store: 12, Address: blank.node.Address})
+	eventually(t, "the news", func() bool {
+		a.Send(2, make([]byte, 8), 0)
+		return a.supplanted.Load()
+	})
 }

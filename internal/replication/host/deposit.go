@@ -35,6 +35,8 @@ type deposits struct {
 	claim *deposit.Claim
 	// unproven is set from the start of such a run until its claim is redeemed. Any goroutine may read it.
 	unproven atomic.Bool
+	// overdue is set once the claim has lasted for claimFor. Any goroutine may read it.
+	overdue atomic.Bool
 
 	// stopping says that this run hands over, and so is no witness for a new deposit.
 	stopping bool
@@ -157,6 +159,7 @@ func (c *control) endClaimIfDue() {
 	if d.claim == nil {
 		return
 	}
+	d.overdue.Store(c.Now()-d.beganAt >= claimFor)
 	patience := claimFor
 	if d.claim.HasMarker() && !c.host.standing.Load().Confirmed {
 		patience = claimWithMarkerFor
@@ -175,7 +178,15 @@ func (c *control) endClaimIfDue() {
 	}
 }
 
-// giveUpWitnesses ends a claim's wait for nodes that an operator has given up.
+// Supplanted says that another store answers in a node's place. A claim waits beyond claimFor only for machines that
+// may have yet to be started, and this one has been.
+func (h *Host) Supplanted(node api.NodeID) {
+	if d := &h.control.deposits; d.unproven.Load() && d.overdue.Load() {
+		h.control.lane.Post(func() { h.control.giveUpWitnesses([]api.NodeID{node}) })
+	}
+}
+
+// giveUpWitnesses ends a claim's wait for nodes that will not answer.
 func (c *control) giveUpWitnesses(nodes []api.NodeID) {
 	if claim := c.deposits.claim; claim != nil {
 		claim.GiveUp(nodes)

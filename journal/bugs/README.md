@@ -421,3 +421,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A retried invalid batch was refused after its other writes were made](bug-retried-invalid-batch-is-half-made.md)
 - [An UnmarshalJSON method could no longer read `$bytes` itself](bug-method-that-reads-bytes-itself.md)
 - [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)
+- [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)

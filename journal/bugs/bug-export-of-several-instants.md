@@ -20,7 +20,10 @@ failovers and skewed clocks. It replaces the expected failure, whose stub could 
 **Cost.** The first line comes after the last page, and the table waits in a compressed file until then. A shard that changes
 leaders after a write is scanned again. A commit makes one more comparison, and is copied while an export follows its shard.
 The cut is no instant: of two writes that share neither a transaction, a key nor a unique value, it can have only the later,
-if both fall within its last rounds. Its speed was not measured.
+if both fall within its last rounds.
+
+On three nodes that shared three busy cores, 60,000 records of 650 bytes were exported with a `read` key beside transfers. Two
+runs of the old way took 0.40 and 0.46 s, and one had a wrong sum. Four of the new took 0.59 to 0.70 s, and all were right.
 
 **Options that were weighed, and not built.**
 

@@ -2289,9 +2289,11 @@ func (x *Captured) GetTrimmed() *api.ChangeRank {
 
 // Floor says that a shard has all the changes of some hashes after a time.
 type Floor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *api.HashSpan          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	TimeUs        int64                  `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Span   *api.HashSpan          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	TimeUs int64                  `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// As in Captured, for these hashes alone.
+	Trimmed       *api.ChangeRank `protobuf:"bytes,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2338,6 +2340,13 @@ func (x *Floor) GetTimeUs() int64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *Floor) GetTrimmed() *api.ChangeRank {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
 }
 
 type EndedTimeline struct {
@@ -2957,10 +2966,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x129\n" +
 	"\flower_floors\x18\n" +
 	" \x03(\v2\x16.ledgerline.wire.FloorR\vlowerFloors\x123\n" +
-	"\atrimmed\x18\v \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"M\n" +
+	"\atrimmed\x18\v \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"\x82\x01\n" +
 	"\x05Floor\x12+\n" +
 	"\x04span\x18\x01 \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x17\n" +
-	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"w\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x123\n" +
+	"\atrimmed\x18\x03 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"w\n" +
 	"\rEndedTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
 	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\x12\x12\n" +
@@ -3109,24 +3119,25 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	24, // 47: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
 	40, // 48: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
 	41, // 49: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
-	41, // 50: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
-	24, // 51: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
-	40, // 52: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
-	20, // 53: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	29, // 54: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	42, // 55: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	29, // 56: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	43, // 57: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	44, // 58: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	44, // 59: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 60: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 61: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	45, // 62: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	40, // 50: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
+	41, // 51: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 52: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	40, // 53: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 54: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 55: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	42, // 56: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 57: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	43, // 58: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	44, // 59: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	44, // 60: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 61: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 62: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	45, // 63: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

@@ -856,6 +856,13 @@ func (m *Floor) CloneVT() *Floor {
 			r.Span = proto.Clone(rhs).(*api.HashSpan)
 		}
 	}
+	if rhs := m.Trimmed; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ChangeRank }); ok {
+			r.Trimmed = vtpb.CloneVT()
+		} else {
+			r.Trimmed = proto.Clone(rhs).(*api.ChangeRank)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2253,6 +2260,13 @@ func (this *Floor) EqualVT(that *Floor) bool {
 		return false
 	}
 	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if equal, ok := interface{}(this.Trimmed).(interface{ EqualVT(*api.ChangeRank) bool }); ok {
+		if !equal.EqualVT(that.Trimmed) {
+			return false
+		}
+	} else if !proto.Equal(this.Trimmed, that.Trimmed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4782,6 +4796,28 @@ func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trimmed != nil {
+		if vtmsg, ok := interface{}(m.Trimmed).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trimmed)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
 		i--
@@ -6141,6 +6177,16 @@ func (m *Floor) SizeVT() (n int) {
 	}
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	if m.Trimmed != nil {
+		if size, ok := interface{}(m.Trimmed).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trimmed)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11917,6 +11963,50 @@ func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trimmed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trimmed == nil {
+				m.Trimmed = &api.ChangeRank{}
+			}
+			if unmarshal, ok := interface{}(m.Trimmed).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trimmed); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ type Reader struct {
 	// parts are in the order of their hashes, and leave no gap.
 	parts []*part
 	page  page
+	// placed says that the caller has a cursor: its own, or that of a page.
+	placed bool
 	// saidMore is what the last page said. The next one then waits for no change, since the caller is catching up.
 	saidMore bool
 	// nowUs is the latest time that a shard has named, at heardAt.
@@ -70,7 +72,7 @@ func NewReader(req *api.ChangesRequest) (*Reader, error) {
 		return nil, refusal
 	}
 	cursor, err := Begin(req)
-	r := &Reader{req: req, cluster: cursor.Cluster, table: cursor.Table}
+	r := &Reader{req: req, cluster: cursor.Cluster, table: cursor.Table, placed: req.Cursor != ""}
 	for _, at := range cursor.Positions {
 		r.parts = append(r.parts, &part{at: at, throughUs: at.TimeUs})
 	}
@@ -131,7 +133,7 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	if !settled && !lingered {
 		return nil
 	}
-	if r.take(); r.anyPart(func(p *part) bool { return p.leads }) {
+	if r.take(); r.anyPart(func(p *part) bool { return p.leads || r.awaitsOldest(p) }) {
 		return nil
 	}
 	current := !r.anyPart(func(p *part) bool { return !p.current })
@@ -175,6 +177,9 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 // Fail takes the refusal of a call, and reports whether the reader goes on, and will make the call again.
 func (r *Reader) Fail(c *Call, why *api.Error, now time.Time) bool {
 	p := c.part
+	if why.Code == api.Error_CURSOR_EXPIRED && r.startAgain(p) {
+		return true
+	}
 	p.asking, p.current, p.leads, p.extraBytes = false, false, false, 0
 	p.failure, p.nextAt = why, now.Add(retryPause)
 	return why.Code == api.Error_UNAVAILABLE || why.Code == api.Error_OVERLOADED
@@ -211,6 +216,8 @@ func (r *Reader) HeldBytes() int {
 type page struct {
 	changes     []*api.Change
 	rows, bytes int
+	// answers are those that the changes have come from.
+	answers []*api.ShardChangesReply
 	// The page lingers for the slower shards, so that the fast ones cannot fill every page. If it has no changes, it
 	// then waits for some.
 	lingerUntil, waitUntil time.Time
@@ -253,11 +260,14 @@ func (r *Reader) take() {
 
 func (r *Reader) takeAnswer(p *part) {
 	page, reply := &r.page, p.held
-	page.changes = append(page.changes, reply.Changes...)
+	if len(reply.Changes) > 0 {
+		page.changes, page.answers = append(page.changes, reply.Changes...), append(page.answers, reply)
+	}
 	page.rows, page.bytes = page.rows-len(reply.Changes), page.bytes-reply.SizeVT()
 	p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
-	p.starting = p.at.TimeUs == 0 && reply.More
-	p.at, p.held, p.current, p.throughUs = reply.To, nil, !reply.More, reply.To.TimeUs
+	more := reply.More && (p.at.TimeUs != 0 || !r.endsAt(reply.To))
+	p.starting = p.at.TimeUs == 0 && more
+	p.at, p.held, p.current, p.throughUs = reply.To, nil, !more, reply.To.TimeUs
 	if p.current && !p.meeting {
 		p.throughUs = reply.NowUs
 	} else {

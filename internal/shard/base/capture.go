@@ -139,9 +139,10 @@ func (m *machine) inheritChanges(step *api.ReshardStep, finals []*wire.Final, ti
 			parent.Ended = append(parent.Ended, endOfTimeline(parent))
 		}
 		if apart {
-			captured.Narrow(parent, captured.Overlap(own, spanIn(step, step.Parents, i)))
+			inherited := captured.Overlap(own, spanIn(step, step.Parents, i))
+			captured.Narrow(parent, inherited)
 			s.LowerFloors = append(s.LowerFloors, parent.LowerFloors...)
-			s.Trimmed = changefeed.Higher(s.Trimmed, captured.Trimmed(parent))
+			s.Trimmed = changefeed.Higher(s.Trimmed, captured.TrimmedOf(parent, inherited))
 		}
 		s.Ended = append(s.Ended, parent.Ended...)
 	}

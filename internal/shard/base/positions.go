@@ -69,10 +69,10 @@ func (m *machine) forgetEndedTimelines() {
 	s.Ended = s.Ended[max(len(s.Ended)-maxEndedTimelines, 0):]
 }
 
-// trimmed returns a rank after which the shard lacks none of a feed's changes.
-func (m *machine) trimmed() *api.ChangeRank {
+// trimmed returns a rank after which the shard lacks none of a feed's changes of some hashes.
+func (m *machine) trimmed(span *api.HashSpan) *api.ChangeRank {
 	s := m.state.Captured
-	return changefeed.Higher(captured.Trimmed(s), changefeed.LastRankAt(s.SinceUs))
+	return changefeed.Higher(captured.TrimmedOf(s, span), changefeed.LastRankAt(s.SinceUs))
 }
 
 // goesOnFrom reports whether a position is from this shard's own past, and the shard has kept changes for its kind of

@@ -78,8 +78,8 @@ func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 		// A snapshot needs a time and a version that divide the changes alike. The answer reads nothing aside.
 		l.txns.WhenQuiet(req, func() { ws.watchNow(req, ask) })
 	case from.TimeUs == 0:
-		more := ask.Start != api.ChangesRequest_NOW
-		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: more, Trimmed: l.trimmed()})
+		more, trimmed := ask.Start != api.ChangesRequest_NOW, l.trimmed(changefeed.Span(from))
+		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: more, Trimmed: trimmed})
 	case from.Snapshot != nil:
 		l.term.Background(func(finish func()) { ws.readChanges(req, finish) })
 	case ask.Backup && ask.UntilUs > s.TimeUs:

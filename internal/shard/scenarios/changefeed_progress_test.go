@@ -21,6 +21,11 @@ import (
 type pages struct{ *scenario }
 
 func (s pages) Changes(_ context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
+	return s.page(req, time.Second, func() {})
+}
+
+// page lets something happen after each of the shards' answers. The pages of a watch do not linger.
+func (s pages) page(req *api.ChangesRequest, linger time.Duration, between func()) (*api.ChangesReply, error) {
 	r, err := changefeed.NewReader(req)
 	if err == nil {
 		err = r.Bind(s.View())
@@ -28,7 +33,7 @@ func (s pages) Changes(_ context.Context, req *api.ChangesRequest) (*api.Changes
 	if err != nil {
 		return nil, err
 	}
-	r.BeginPage(s.Wall(), time.Second, 0)
+	r.BeginPage(s.Wall(), linger, 0)
 	for range 1000 {
 		if page := r.Page(s.Wall()); page != nil {
 			return page, nil
@@ -37,10 +42,12 @@ func (s pages) Changes(_ context.Context, req *api.ChangesRequest) (*api.Changes
 			at := slices.IndexFunc(s.table.Ranges[1:], func(r *api.Range) bool { return r.Start > c.Request.From.First })
 			to := s.Shard(s.table.Ranges[(at+len(s.table.Ranges))%len(s.table.Ranges)].Shard)
 			call := s.submit(to, &wire.Request{Op: &wire.Request_Changes{Changes: c.Request}})
-			if call.code() != ok {
+			if call.code() == ok {
+				r.Answer(c, call.reply.GetChanges(), s.Wall())
+			} else if !r.Fail(c, call.reply.Error, s.Wall()) {
 				return nil, call.reply.Error
 			}
-			r.Answer(c, call.reply.GetChanges(), s.Wall())
+			between()
 		}
 	}
 	return nil, r.TimedOut()

@@ -8,11 +8,15 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 )
+
+// resumeTries is how often a sequence number is checked before it is refused.
+const resumeTries = 3
 
 // Feed is a table's change feed.
 type Feed interface {
@@ -125,7 +129,19 @@ func (s Shard) Latest(ctx context.Context) (Place, error) {
 // Resume returns the place just after a record that has been read, or with inclusive the place just before it.
 // The record must be in the stream, or be the last that was trimmed. Any other is from a history that has been lost,
 // or from another table, and its reader has changes that the table lacks.
-func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (Place, error) {
+func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (place Place, err error) {
+	// A try takes several calls, and the floors that the first has found may rise or merge before the last. That need not
+	// have cost the reader a record, and the next try tells.
+	for range resumeTries {
+		place, err = s.tryResume(ctx, at, inclusive)
+		if refusal, _ := errors.AsType[*api.Error](err); refusal.GetCode() != api.Error_CURSOR_EXPIRED {
+			break
+		}
+	}
+	return place, err
+}
+
+func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Place, error) {
 	cursor, err := s.floors(ctx)
 	if err != nil {
 		return Place{}, err
@@ -153,27 +169,28 @@ func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (Place, 
 	for _, p := range now.Positions {
 		p.TimeUs = max(at.TimeUs-1, positionAt(cursor, p.First).TimeUs)
 	}
-	place := Place{now.String(), at.previous()}
-	if at.compare(trimmed) != 0 {
-		if err := s.expect(ctx, place, at); err != nil {
-			return Place{}, err
-		}
+	// A read proves that the floors still hold, and leads to a place that outlasts the record itself.
+	if at.compare(trimmed) == 0 {
+		_, beyond, err := s.read(ctx, Place{now.String(), at}, 0, at.TimeUs)
+		return beyond, err
 	}
-	if !inclusive {
-		place.After = at
+	before := Place{now.String(), at.previous()}
+	beyond, err := s.expect(ctx, before, at)
+	if inclusive {
+		return before, err
 	}
-	return place, nil
+	return beyond, err
 }
 
-// expect refuses a sequence number unless it is that of the next record.
-func (s Shard) expect(ctx context.Context, from Place, at Sequence) error {
-	records, _, err := s.read(ctx, from, 1, at.TimeUs)
+// expect refuses a sequence number unless it is that of the next record, and returns the place after that.
+func (s Shard) expect(ctx context.Context, from Place, at Sequence) (Place, error) {
+	records, beyond, err := s.read(ctx, from, 1, at.TimeUs)
 	if err == nil && (len(records) == 0 || records[0].Sequence.compare(at) != 0) {
 		const text = "The stream has no record with the sequence number %v. " +
 			"If the table has been restored or has lost changes, rebuild what you keep from the stream"
-		return api.Errorf(api.Error_CURSOR_EXPIRED, text, at)
+		return Place{}, api.Errorf(api.Error_CURSOR_EXPIRED, text, at)
 	}
-	return err
+	return beyond, err
 }
 
 // placeAfter returns the place after a time, given a cursor of the present, which supplies the shards' timelines.

@@ -25,6 +25,11 @@ type Drop struct {
 
 // Read fills in the part of the Advance that says what to drop.
 func (d *Drop) Read(space kv.Reader) {
+	for _, f := range d.LowerFloors {
+		if f.Trimmed = trimmedBelow(f); d.Trimmed == nil {
+			f.Trimmed = nil // A rank that is not raised must not be kept.
+		}
+	}
 	space.Scan([]byte{Prefix}, KeyAt(d.LimitUs+1), false, func(key, value []byte) bool {
 		at := timeOfRow(key)
 		if at != d.DropThroughUs && (d.DroppedBytes >= MaxDropBytes || at > d.ThroughUs && d.DroppedBytes >= d.Excess) {
@@ -32,7 +37,9 @@ func (d *Drop) Read(space kv.Reader) {
 		}
 		d.DropFromUs, d.DropThroughUs = cmp.Or(d.DropFromUs, at), at
 		d.DroppedBytes += uint64(len(key) + len(value))
-		d.raiseFloor(hashOfRow(key), at)
+		if f := d.floorAt(hashOfRow(key)); f != nil {
+			f.TimeUs = max(f.TimeUs, at)
+		}
 		return true
 	})
 	if d.DropThroughUs == 0 {
@@ -42,24 +49,31 @@ func (d *Drop) Read(space kv.Reader) {
 	}
 }
 
-func (d *Drop) raiseFloor(hash uint64, timeUs int64) {
+// floorAt returns the lower floor of a hash, or nil.
+func (d *Drop) floorAt(hash uint64) *wire.Floor {
 	at, _ := slices.BinarySearchFunc(d.LowerFloors, hash, func(f *wire.Floor, hash uint64) int {
 		return cmp.Compare(f.Span.Last, hash)
 	})
 	if at < len(d.LowerFloors) && d.LowerFloors[at].Span.First <= hash {
-		d.LowerFloors[at].TimeUs = max(d.LowerFloors[at].TimeUs, timeUs)
+		return d.LowerFloors[at]
 	}
+	return nil
 }
 
-// raiseTrimmed goes back through the changes that are dropped, as far as the last time at which a record changed.
+// raiseTrimmed goes backwards through the changes that are dropped, so that it decodes only the last ones of each floor.
+// No floor's rank is above the shard's.
 func (d *Drop) raiseTrimmed(space kv.Reader) {
 	r := Reader{table: d.Table}
 	space.Scan(KeyAt(d.DropFromUs), KeyAt(d.DropThroughUs+1), true, func(key, value []byte) bool {
-		if timeOfRow(key) < d.Trimmed.TimeUs {
-			return false
+		f := d.floorAt(hashOfRow(key))
+		if timeOfRow(key) < cmp.Or(f.GetTrimmed(), d.Trimmed).TimeUs {
+			return len(d.LowerFloors) > 0
 		}
 		if c := r.decode(key, value); !changefeed.ChangesNothing(c) {
-			d.Trimmed = changefeed.Higher(d.Trimmed, changefeed.RankOf(c))
+			rank := changefeed.RankOf(c)
+			if d.Trimmed = changefeed.Higher(d.Trimmed, rank); f != nil {
+				f.Trimmed = changefeed.Higher(f.Trimmed, rank)
+			}
 		}
 		return true
 	})

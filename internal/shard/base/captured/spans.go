@@ -66,6 +66,18 @@ func Trimmed(s *wire.Captured) *api.ChangeRank {
 	return cmp.Or(s.GetTrimmed(), changefeed.LastRankAt(s.GetFloorUs()))
 }
 
+// TrimmedOf is Trimmed for some hashes.
+func TrimmedOf(s *wire.Captured, span *api.HashSpan) (trimmed *api.ChangeRank) {
+	for _, f := range floorsOf(s, span) {
+		trimmed = changefeed.Higher(trimmed, f.Trimmed)
+	}
+	return trimmed
+}
+
+func trimmedBelow(f *wire.Floor) *api.ChangeRank {
+	return cmp.Or(f.Trimmed, changefeed.LastRankAt(f.TimeUs))
+}
+
 // InPastOf reports whether each of some hashes has had a timeline of some kind.
 func InPastOf(span *api.HashSpan, ended []*wire.EndedTimeline, such func(*wire.EndedTimeline) bool) bool {
 	var parts []*api.HashSpan
@@ -87,25 +99,30 @@ func Narrow(s *wire.Captured, to *api.HashSpan) {
 	for _, t := range s.Ended {
 		t.Span = Overlap(t.Span, to)
 	}
-	lower, next := s.LowerFloors, to.First
-	s.LowerFloors = nil
-	add := func(last uint64, timeUs int64) {
-		s.LowerFloors = append(s.LowerFloors, &wire.Floor{Span: &api.HashSpan{First: next, Last: last}, TimeUs: timeUs})
+	s.LowerFloors = floorsOf(s, to)
+}
+
+// floorsOf returns floors that cover just some hashes, in their order.
+func floorsOf(s *wire.Captured, to *api.HashSpan) (floors []*wire.Floor) {
+	next := to.First
+	add := func(last uint64, timeUs int64, trimmed *api.ChangeRank) {
+		floors = append(floors, &wire.Floor{Span: &api.HashSpan{First: next, Last: last}, TimeUs: timeUs, Trimmed: trimmed})
 		next = last + 1
 	}
-	for _, f := range lower {
+	for _, f := range s.LowerFloors {
 		part := Overlap(f.Span, to)
 		if part == nil {
 			continue
 		}
 		if part.First > next {
-			add(part.First-1, s.FloorUs)
+			add(part.First-1, s.FloorUs, Trimmed(s))
 		}
-		if add(part.Last, f.TimeUs); part.Last == to.Last {
-			return
+		if add(part.Last, f.TimeUs, trimmedBelow(f)); part.Last == to.Last {
+			return floors
 		}
 	}
-	add(to.Last, s.FloorUs)
+	add(to.Last, s.FloorUs, Trimmed(s))
+	return floors
 }
 
 // Tidy takes the floors and the timelines of all of a child's parents, in the order of those. It joins what they

@@ -1,0 +1,129 @@
+package scenarios
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
+)
+
+// racedPages is a feed in which something happens between the calls to its shards.
+type racedPages struct {
+	*scenario
+	between func()
+}
+
+func (s racedPages) Changes(_ context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
+	return pages{s.scenario}.page(req, time.Second, s.between)
+}
+
+func (s racedPages) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (string, error) {
+	reply, err := s.Changes(ctx, stream.CutRequest(req, untilUs))
+	return reply.GetCursor(), err
+}
+
+// onCall returns a function that acts at one of its calls, counted from 0.
+func onCall(n int, act func()) func() {
+	return func() {
+		if n--; n == -1 {
+			act()
+		}
+	}
+}
+
+func (s *scenario) retain(r *api.ChangeRetention) {
+	s.table.Changes = r
+	s.Publish(s.table)
+	s.Run(time.Second)
+}
+
+// churn changes a record so many times, and gives its shard the time to trim.
+func (s *scenario) churn(id string, times int) {
+	for n := range times {
+		s.put(id, `"n":%d`, n).succeeds()
+	}
+	s.Run(time.Second)
+}
+
+func TestAFreshSequenceNumberIsTakenWhileItsShardTrims(t *testing.T) {
+	for _, r := range []*api.ChangeRetention{{KeepS: 40}, {KeepS: 3600, MaxShardBytes: 4000}} {
+		t.Run(fmt.Sprint("keep ", r.KeepS), func(t *testing.T) {
+			s := begin(t)
+			s.retain(r)
+			for range 60 {
+				s.churn("ann", 2)
+			}
+			place := must(s.stream().Latest(t.Context()))
+			s.churn("ann", 1)
+			raced := s.stream()
+			raced.Feed = racedPages{s, func() { s.churn("ann", 2) }}
+			_, err := raced.Resume(t.Context(), s.readStream(place, 1)[0].Sequence, false)
+			s.expect(err == nil, "a resume got %v", err)
+			for range 5 {
+				_, err = raced.Oldest(t.Context())
+				s.expect(err == nil, "a start at the oldest got %v", err)
+			}
+		})
+	}
+}
+
+func TestAStreamGoesOnAfterARecordWheneverThatIsTrimmed(t *testing.T) {
+	for call := range 16 {
+		t.Run(fmt.Sprint("after call ", call), func(t *testing.T) {
+			s := begin(t)
+			s.retain(&api.ChangeRetention{KeepS: 5})
+			s.churn("ann", 1)
+			last := s.readStream(must(s.stream().Oldest(t.Context())), 1)[0]
+			raced := s.stream()
+			raced.Feed = racedPages{s, onCall(call, func() { s.Run(10 * time.Second) })}
+			place, err := raced.Resume(t.Context(), last.Sequence, false)
+			s.expect(err == nil, "got %v", err)
+			s.Run(10 * time.Second)
+			s.churn("bob", 1)
+			s.readStream(place, 1)
+		})
+	}
+}
+
+func TestAFirstPageThatATrimOvertakesHasNoGapAndIsNotRefused(t *testing.T) {
+	forSeeds(t, 40, func(s *scenario, rng *rand.Rand) {
+		s.retain(&api.ChangeRetention{KeepS: 3600, MaxShardBytes: 1000})
+		s.churn("ann", 30)
+		req := &api.ChangesRequest{Table: s.table.Name, Limit: []uint32{8, 100}[rng.IntN(2)]}
+		if rng.IntN(3) == 0 {
+			req.Backup = &api.BackupRead{}
+		}
+		linger := time.Duration(rng.IntN(2)) * time.Minute
+		page, err := pages{s}.page(req, linger, onCall(rng.IntN(5), func() { s.churn("ann", 30) }))
+		s.expect(len(page.GetChanges()) > 0, "got no changes, and %v", err)
+		for i, c := range page.Changes[1:] {
+			s.expect(c.Version == page.Changes[i].Version+1, "version %d follows %d", c.Version, page.Changes[i].Version)
+		}
+	})
+}
+
+func TestAQuietSegmentKeepsItsSequenceNumbersThroughAMergeWithABusyOne(t *testing.T) {
+	s := begin(t)
+	s.retain(&api.ChangeRetention{KeepS: 3600, MaxShardBytes: 1000})
+	quiet := s.stream()
+	quiet.Segment, quiet.Segments = uint32(s.hash("ann")>>63), 2
+	s.churn("ann", 2)
+	records := s.readStream(must(quiet.Oldest(t.Context())), 2)
+	for round := range 3 {
+		s.churn("bob", 50)
+		if round == 1 {
+			s.split("ann").completes()
+		} else {
+			s.mergeAll().completes()
+		}
+		place, err := quiet.Resume(t.Context(), records[1].Sequence, false)
+		s.expect(err == nil, "in round %d: %v", round, err)
+		s.readStream(place, 0)
+	}
+	_, err := quiet.Resume(t.Context(), records[0].Sequence, false)
+	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "before a trimmed record: %v", err)
+}

@@ -346,6 +346,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One page lacked an order that always matched](bug-page-lacks-a-moving-row.md)
 - [The projection of a list's item was empty](bug-projection-of-a-list-item.md)
 - [A quiet stream refused its last sequence number](bug-quiet-stream-refuses-its-last-number.md)
+- [A trim refused readers who had lost nothing](bug-trim-refuses-a-fresh-reader.md)
 - [The retry of a transaction never ended after a merge](bug-retry-never-ends-after-a-merge.md)
 - [The same settings of a feed were refused as different](bug-same-feed-settings-refused.md)
 - [A scan's cursor outlived its index](bug-scan-cursor-outlives-its-index.md)

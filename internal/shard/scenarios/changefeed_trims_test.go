@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // racedPages is a feed in which something happens between the calls to its shards.
@@ -50,25 +51,21 @@ func (s *scenario) churn(id string, times int) {
 }
 
 func TestAFreshSequenceNumberIsTakenWhileItsShardTrims(t *testing.T) {
-	for _, r := range []*api.ChangeRetention{{KeepS: 40}, {KeepS: 3600, MaxShardBytes: 4000}} {
-		t.Run(fmt.Sprint("keep ", r.KeepS), func(t *testing.T) {
-			s := begin(t)
-			s.retain(r)
-			for range 60 {
-				s.churn("ann", 2)
-			}
-			place := must(s.stream().Latest(t.Context()))
-			s.churn("ann", 1)
-			raced := s.stream()
-			raced.Feed = racedPages{s, func() { s.churn("ann", 2) }}
-			_, err := raced.Resume(t.Context(), s.readStream(place, 1)[0].Sequence, false)
-			s.expect(err == nil, "a resume got %v", err)
-			for range 5 {
-				_, err = raced.Oldest(t.Context())
-				s.expect(err == nil, "a start at the oldest got %v", err)
-			}
-		})
-	}
+	forSeeds(t, 40, func(s *scenario, rng *rand.Rand) {
+		s.retain([]*api.ChangeRetention{{KeepS: 8}, {KeepS: 3600, MaxShardBytes: 2000}}[rng.IntN(2)])
+		for range 14 {
+			s.churn("ann", 4)
+		}
+		place := must(s.stream().Latest(s.t.Context()))
+		s.churn("ann", 1)
+		raced := s.stream()
+		raced.Feed = racedPages{s, onCall(rng.IntN(10), func() { s.churn("ann", 8) })}
+		_, err := raced.Resume(s.t.Context(), s.readStream(place, 1)[0].Sequence, rng.IntN(2) == 0)
+		s.expect(err == nil, "a resume got %v", err)
+		raced.Feed = racedPages{s, onCall(rng.IntN(6), func() { s.churn("ann", 8) })}
+		_, err = raced.Oldest(s.t.Context())
+		s.expect(err == nil, "a start at the oldest got %v", err)
+	})
 }
 
 func TestAStreamGoesOnAfterARecordWheneverThatIsTrimmed(t *testing.T) {
@@ -109,9 +106,14 @@ func TestAFirstPageThatATrimOvertakesHasNoGapAndIsNotRefused(t *testing.T) {
 func TestAQuietSegmentKeepsItsSequenceNumbersThroughAMergeWithABusyOne(t *testing.T) {
 	s := begin(t)
 	s.retain(&api.ChangeRetention{KeepS: 3600, MaxShardBytes: 1000})
-	quiet := s.stream()
-	quiet.Segment, quiet.Segments = uint32(s.hash("ann")>>63), 2
-	s.churn("ann", 2)
+	quiet, id := s.stream(), ""
+	for apart := false; !apart; {
+		id += "q"
+		quiet.Segment, quiet.Segments = uint32(s.hash(id)>>58), 64
+		shard, whole := schema.SpanShard(s.table, schema.Segment(quiet.Segment, quiet.Segments))
+		apart = whole && shard != s.home("bob").ID
+	}
+	s.churn(id, 2)
 	records := s.readStream(must(quiet.Oldest(t.Context())), 2)
 	for round := range 3 {
 		s.churn("bob", 50)

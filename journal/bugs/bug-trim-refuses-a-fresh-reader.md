@@ -20,7 +20,8 @@ record, and is tried three times before it is refused. Each floor has its own tr
 always shared one of the table's still share its trimmed rank, so the number of a record that is gone may be refused there.
 A margin of bytes at the start was not tried: it would hide changes that a quiet shard keeps for a day.
 
-**Tests.** The four in `internal/shard/scenarios/changefeed_trims_test.go`. Each failed without the fix.
+**Tests.** `internal/shard/scenarios/changefeed_trims_test.go`. Four failed without the fix. The fifth failed with a
+first draft, in which a watch could start again after its first page.
 
 **Cost.** A field in data format 5. A refused number takes three times the calls. The first page of a watch at `oldest`
 takes one more round trip. A merged shard reads the keys of the rows that it drops twice.

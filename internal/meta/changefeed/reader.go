@@ -288,6 +288,7 @@ func (r *Reader) finish(now time.Time) *api.ChangesReply {
 			reply.More, reply.LagMs = true, max(reply.LagMs, uint64(max(nowUs-p.throughUs, 0)/1000))
 		}
 	}
+	r.placed = true
 	reply.Cursor, r.saidMore = cursor.String(), r.anyPart(func(p *part) bool { return !p.current })
 	return reply
 }

@@ -129,3 +129,23 @@ func TestAQuietSegmentKeepsItsSequenceNumbersThroughAMergeWithABusyOne(t *testin
 	_, err := quiet.Resume(t.Context(), records[0].Sequence, false)
 	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "before a trimmed record: %v", err)
 }
+
+func TestAReaderStartsAgainOnlyWhileThatLeavesNoGap(t *testing.T) {
+	s := begin(t)
+	for _, start := range []api.ChangesRequest_Start{api.ChangesRequest_OLDEST, api.ChangesRequest_NOW, api.ChangesRequest_SNAPSHOT} {
+		for _, placed := range []bool{false, true} {
+			r := must(changefeed.NewReader(&api.ChangesRequest{Table: s.table.Name, Start: start}))
+			s.expect(r.Bind(s.View()) == nil, "the table is not found")
+			r.BeginPage(s.Wall(), 0, time.Minute)
+			for _, c := range r.Calls(s.View(), s.Wall()) {
+				first := c.Request.From.CloneVT()
+				first.TimeUs = 1
+				r.Answer(c, &api.ShardChangesReply{To: first}, s.Wall())
+			}
+			s.expect(r.Page(s.Wall()) == nil, "the page does not wait for a change")
+			s.expect(!placed || r.Page(s.Wall().Add(time.Minute)) != nil, "the page does not end")
+			goesOn := r.Fail(r.Calls(s.View(), s.Wall())[0], &api.Error{Code: api.Error_CURSOR_EXPIRED}, s.Wall())
+			s.expect(goesOn == (!placed && start != api.ChangesRequest_NOW), "from %v, placed %t: goes on %t", start, placed, goesOn)
+		}
+	}
+}

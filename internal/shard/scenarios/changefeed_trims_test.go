@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 

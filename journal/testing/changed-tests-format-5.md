@@ -13,8 +13,10 @@ A test that no longer exists is named without its prefix. The reviewer's own cha
 | `TestACountAnswersWithWhatItHasIfALaterPageFails` | It now counts a partition, so this case was gone for an index. | `TestACountOfAnIndexAnswersWithWhatItHasIfALaterPageFails` |
 | `transfer` in test/cli | Its malformed line became a sound value that is no record, so the command never met a malformed file there. | It first demands that such a file is refused by its line, and that the first record is not written. |
 | Two new tests of watermarks | They were skipped on a file system without them, in CI too. | They fail there. |
+| `TestAHoleThatSwallowedTheRestartIsNotMendedFromAnAbandonedDisk` | It was unchanged, but the fixes had shifted its one seed, and it passed with `mended-from-another-history` planted. Eleven of 16 seeds show that bug. | It plays six timings. |
 
-We hunted the 26 planted bugs that were new or changed at `1e3a4c2c`, and the four of summaries. All were caught but the one above.
+At `90b6b1ab` we hunted all 303 planted bugs that name a test, and 294 were caught. One is that last bug, and one no longer fitted its code, which has been mended since.
+The other seven failed their tests with another message than they expected, which their files now take too. Those tests pass without them.
 
 ## Still looser
 
@@ -50,6 +52,7 @@ We hunted the 26 planted bugs that were new or changed at `1e3a4c2c`, and the fo
   precondition, and fails unless it stages four. Neither looks at an outcome.
 - Expected failures became demands: a stale catalog beside a dead machine, a slow node beside a returning peer, a member that only a lost plan lists, the queues of
   index shards, and a node and its copy. The last demands that the original starts first, and no longer times it.
+- So did those of an export's instant, which now plays 500 seeds against a model, and of an index's creation beside a slow shard.
 - `httpLimitsOfTransactions` demands all twenty records, where it demanded a cut. The tests of fingerprints and of released formats cover more.
 - The tests of the upgrade run from both releases. Other changes only follow a new name, path or signature.
 - `SchedulesThatAreKnownToFail` is gone, since [both seeds were false alarms](../bugs/bug-two-last-seeds.md).

@@ -17,8 +17,8 @@ type parting struct {
 	restart []byte
 }
 
-func partHistories(t *testing.T) *parting {
-	p := &parting{smallDisk: withSmallDisk(t, longLog, 1<<30)}
+func partHistories(t *testing.T, adjust ...func(*settings)) *parting {
+	p := &parting{smallDisk: withSmallDisk(t, longLog, 1<<30, adjust...)}
 	p.monday = p.copyDisks(p.machines)
 	for _, m := range p.machines {
 		m.crash(false)
@@ -66,10 +66,11 @@ func (p *parting) swallowRestart(m *machine) {
 }
 
 // The machine that could show the abandoned disk to be stale has rebooted too, and does not reach it at first.
-// The simulation compares all that replicas apply.
+// The simulation compares all that replicas apply. Only some timings show the harm, so it has several rounds.
 func TestAHoleThatSwallowedTheRestartIsNotMendedFromAnAbandonedDisk(t *testing.T) {
-	for _, power := range []bool{false, true} {
-		p := partHistories(t)
+	t.Parallel()
+	for round := range time.Duration(12) {
+		p, power := partHistories(t, func(s *settings) { s.networkDelay += round / 2 * 50 * time.Microsecond }), round%2 == 1
 		live, damaged, abandoned := p.leader, p.other, p.small
 		live.crash(true)
 		abandoned.crash(true)

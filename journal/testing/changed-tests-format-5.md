@@ -1,7 +1,7 @@
 # The tests that changed with data format 5
 
 **The problem.** A test that changes with a fix may hide a bug. So a reviewer who wrote none of the fixes read every changed or deleted line
-of the tests, the checkers, the models and the planted bugs, from `dd52f38e` to `662a9d41`. Verdicts come from reading, unless a run is named.
+of the tests, the checkers, the models and the planted bugs, from `dd52f38e` to `28024eab`. Verdicts come from reading, unless a run is named.
 A test that no longer exists is named without its prefix. The reviewer's own changes are in [weakened-tests](weakened-tests.md).
 
 ## Looser without need, and restored

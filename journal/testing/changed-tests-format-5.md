@@ -60,3 +60,38 @@ The other seven failed their tests with another message than they expected, whic
 ## What was not checked
 
 New tests were read only where they replace an old one. Changed scripts outside the repository were not read.
+
+## A second review, up to `dfc9b2a5`
+
+Another model, which wrote none of them, checked the changes to existing tests since `28024eab`, and four changes by the author of the
+review above: small pulls, the wait before the audit, the benchmark's oracle, and the messages of seven planted bugs.
+
+### Looser, and not yet restored
+
+**Schedules no longer catch a copy that is stuck between pulls.** `settle` enlarges small pulls after 15 s, whether or not the copy advances.
+One pull of the real size can then pass the place where it was stuck. We planted a parent that cuts each pull's cursor to its first byte,
+and ran `TestSchedules` with `-first 1 -stride 11 -schedules 12 -failures 99`:
+
+| Parent | `settle` | Schedules that fail |
+|---|---|--:|
+| With the bug | As it is | **0 of 12** |
+| With the bug | Without `enlargePulls` | 5 of 12 |
+| Sound | Without `enlargePulls` | 0 of 12 |
+
+The old `settle` was not run, but it never enlarged a pull and its time was bounded. The scenario `TestAChildOutrunsItsParentsWrites` does fail with
+this bug. So the gap is a stall that needs a fault. The remedy, not yet tried, is to enlarge pulls only while every copy's cursor advances.
+For all other problems the single deadline is as strict as before, or stricter.
+
+**The scenarios' `pages` no longer fails at once on `unavailable` or `overloaded`.** It hands every refusal to the reader, as the product does,
+though the tests of trims need that only for `cursor_expired`. Nothing hides behind it today: the scenarios that use it pass with all other refusals fatal.
+
+### Sound
+
+| Change | Verdict |
+|---|---|
+| `outlastLateFaults` before the audit | **Rightly changed.** The audit demands a healthy lag, which is not promised beside a cut. The wait ends 2 s after the last fault that the healing began, a time that the schedule draws. Recovery before it has the same deadline, and the audit demands the same. |
+| The benchmark's oracle | **Rightly changed.** A loaded order may be missing only from a page whose lag reaches back to the load's end, or to the run's start if the store was loaded before. Later orders, tokens and closed orders are judged as before. The audit too now reads a page of unknown lag again, for up to a minute, and then fails. |
+| Three planted bugs take `two leaders in term`, and two take `has a leader: true`. | **As strict.** We hunted all five. Each fails with that message, which tells of a shard that elects a leader where it must wait. |
+| `retry-lacks-old-record` and `undo-not-left` take `used for a different write`. | **As strict.** The product now refuses a retry whose record it cannot recall, and both scenarios fail on that refusal. Schedules alone also catch both, at seed 2, as `P1 broken`. |
+| `TestAHoleThatSwallowedTheRestartIsNotMendedFromAnAbandonedDisk` | **Stricter.** Its first two rounds are the old test. We saw it catch `mended-from-another-history`. |
+| `format-5.txt` | **As strict.** It gains three fields, and loses none. |

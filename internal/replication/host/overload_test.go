@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -61,6 +63,27 @@ func TestWritesAreRefusedWhileEveryMajorityNeedsAFullLink(t *testing.T) {
 			t.Errorf("with waits of %v it refuses small writes: %t, and large ones: %t", c.waits, small, large)
 		}
 	}
+}
+
+// A transaction's home judges only its own links, but each participant must replicate its part too.
+func TestAParticipantRefusesANewTransactionWhileItsLinksAreFull(t *testing.T) {
+	const recordBytes = 75_000
+	l, waits := newServing(t), map[api.NodeID]time.Duration{2: time.Minute, 3: time.Minute}
+	l.Host.cfg.LinkWait = func(node api.NodeID) time.Duration { return waits[node] }
+	if l.pass(2*shard.TickInterval, 2, 3); !l.refuses(recordBytes) {
+		t.Fatal("the links do not count as full: a plain write is taken")
+	}
+	first := &wire.TxnStep{Id: &wire.TxnID{}, Goal: wire.TxnStep_PREPARED, Parts: []*wire.TxnPart{
+		{Key: []byte("key"), Write: &api.WriteRequest{Fields: make([]byte, recordBytes)}},
+	}}
+	taken := errors.New("a first step with 75 KB is taken, though a plain write of that size is refused")
+	l.Submit(firstLed, &wire.Request{Op: &wire.Request_TxnStep{TxnStep: first}}, nil, func(reply *wire.Reply) {
+		if reply.Error.GetCode() == api.Error_OVERLOADED {
+			taken = nil
+		}
+	})
+	l.settle()
+	xfail.Known(t, "transactions collapse on full links", taken)
 }
 
 func TestLargeFramesExcuseLateHeartbeatsForAWhile(t *testing.T) {

@@ -1,11 +1,13 @@
 package base
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -64,4 +66,38 @@ func TestWhichLoggedDefinitionsATestimonyReadsPast(t *testing.T) {
 			t.Errorf("past a definition that %s, the replica testifies: %t", name, ok)
 		}
 	}
+}
+
+// A unique index seldom logs a checkpoint that has moved without mutations, so after a power cut it asks from far back.
+func TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex(t *testing.T) {
+	table := &api.Table{Name: "t", Version: 1, Ranges: []*api.Range{{Shard: 1}}, Indexes: []*api.Index{{
+		Build: 1, State: api.Index_READY, Ranges: []*api.Range{{Shard: 9}},
+		Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true},
+	}, {
+		Build: 2, State: api.Index_READY, Ranges: []*api.Range{{Shard: 10}},
+		Definition: &api.IndexDefinition{Partition: []string{"city"}, Include: []string{"bio"}},
+	}}}
+	testifiesAfter := func(updates int) bool {
+		space := memkv.New().Space(1)
+		m := Open(1, space, nil, Options{})
+		m.Begin(2)
+		m.Apply(wire.Encode(&wire.BaseCommand{Define: table}))
+		for range updates {
+			m.Apply(wire.Encode(&wire.BaseCommand{Commit: &wire.Commit{
+				Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Op: wire.Commit_REPLACE, Key: []byte("key"), Record: []byte("record"),
+				Mutations: []*wire.Mutation{{Shard: 10, Key: []byte("citykey"), RecordAt: 4, Fields: make([]byte, 32_000)}},
+			}}))
+		}
+		rebooted := Open(1, space, m.State(), Options{}).(*machine)
+		_, ok := rebooted.Testify(9, &wire.Testify{Build: 1}, nil)
+		return ok
+	}
+	if !testifiesAfter(20) {
+		t.Fatal("it gives no testimony even after 20 updates")
+	}
+	var silent error
+	if !testifiesAfter(200) {
+		silent = errors.New("after 200 updates of 32 KB for another index, the replica gives no testimony")
+	}
+	xfail.Known(t, "updates before a power cut stop all sign-ups", silent)
 }

@@ -8,6 +8,6 @@ twice.
 **Cause.** Shards did not look back for an index with `each`, and told its rows apart by their whole value.
 
 **Fix.** A row of such an index is a record and an element. It is followed when any other partition field changes. A `SELECT` of
-several values of such an index still reads them in turn, without looking back.
+several values would not look back, but DynamoDB's protocol cannot name such an index (`TestASelectCannotReadAnIndexOverAList`).
 
 **Test.** `TestScansOfAnIndexOverAList`.

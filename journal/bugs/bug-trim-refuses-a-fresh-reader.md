@@ -18,6 +18,7 @@ record, and is tried three times before it is refused. Each floor has its own tr
 
 **Not changed.** A cursor that has been given out still expires if the changes after it go. A stream's shards that have
 always shared one of the table's still share its trimmed rank, so the number of a record that is gone may be refused there.
+`TestAQuietSegmentKeepsItsLastSequenceNumberOnTheShardOfABusyOne` shows that, and is expected to fail.
 A margin of bytes at the start was not tried: it would hide changes that a quiet shard keeps for a day.
 
 **Tests.** `internal/shard/scenarios/changefeed_trims_test.go`. Four failed without the fix. The fifth failed with a

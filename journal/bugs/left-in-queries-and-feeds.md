@@ -27,4 +27,5 @@ failed. And a reader that hands lines on may hold any number of them, so no curs
 
 **A failed `BatchWriteItem` has made its other writes.** DynamoDB's batch is no transaction either, and its reply has no place for
 one item's refusal. To list a duplicate as unprocessed would have callers send it for good, and to make the batch a transaction
-would fail all of it for one slow shard. **`ItemCount` is always 0.** No fix was tried.
+would fail all of it for one slow shard. **`ItemCount` is always 0.** No fix was tried. `test/dynamodb/known_test.go` has an
+expected failure for each.

@@ -27,3 +27,15 @@ func TestASelectOfTwoSpellingsOfOneValueReturnsItsRowOnce(t *testing.T) {
 		t.Errorf("got %s", reply)
 	}
 }
+
+// Its values would be read in turn without looking back, so a row that moves between them could be missed.
+func TestASelectCannotReadAnIndexOverAList(t *testing.T) {
+	backend := newFake(t)
+	backend.table.Indexes[0].Definition.Each = "tag"
+	const request = `{"Statement": "SELECT * FROM orders.global WHERE tag IN ['t', 'u']"}`
+	w := httptest.NewRecorder()
+	Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request), func() {})
+	if reply := w.Body.String(); !strings.Contains(reply, "does not have the specified index") {
+		t.Errorf("got %s", reply)
+	}
+}

@@ -73,24 +73,29 @@ func members(ids ...api.ReplicaID) (all []*api.Member) {
 
 // newRig makes the replica, which is normal. It is empty unless it is among the founders.
 func newRig(t *testing.T, plan *api.Shard) *rig {
+	plan.Id, plan.Kind, plan.Version = rigShard, api.Shard_BASE, 1
+	return rigOf(t, plan, plan.Members[0], 1)
+}
+
+// rigOf makes any member of any shard, on some node.
+func rigOf(t *testing.T, plan *api.Shard, member *api.Member, node api.NodeID) *rig {
 	store, err := raftlog.Open(raftlog.Config{FS: vfs.NewMem(), Dir: "log"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	plan.Id, plan.Kind, plan.Version = rigShard, api.Shard_BASE, 1
-	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{plan}})}}
+	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: plan.Version, Shards: []*api.Shard{plan}})}}
 	lane := new(sched.Loop).NewLane(1, nil, noOwner{})
 	lane.Clock = stoppedClock{}
 	s := NewSet(Site{
-		Node: g.node, Self: 1, Run: rigIncarnation + 1, Incarnation: rigIncarnation, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),
+		Node: g.node, Self: node, Run: rigIncarnation + 1, Incarnation: rigIncarnation, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),
 		Open: func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return blank{} },
 		Log:  slog.New(slog.DiscardHandler), Counters: &Counters{}, Terms: &Terms{},
 		KeepDamagedFiles: func() { g.keptFiles = true }, Fatal: func(err error) { t.Fatal(err) },
 	})
 	s.saved = g.node.view
-	s.create(plan, plan.Members[0], 1)
-	g.replica = s.byShard[rigShard]
+	s.create(plan, member, plan.Version)
+	g.replica = s.byShard[plan.Id]
 	return g
 }
 

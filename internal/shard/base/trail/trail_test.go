@@ -3,6 +3,7 @@ package trail
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // Shard 1 loses some transactions. The shards trim at different rates, and go on committing while they are compared.
@@ -56,4 +58,39 @@ func TestExactlyTheLostTransactionsAreFound(t *testing.T) {
 			t.Errorf("with keys of %d bytes it finds %v and %v, and not %v", keyBytes, found, err, lost)
 		}
 	}
+}
+
+// Shard 1 loses the first transaction, and both shards then commit more than their trails keep.
+func TestALostTransactionIsNamedHoweverManyFollowIt(t *testing.T) {
+	shards, ends := []api.ShardID{1, 2}, map[api.ShardID]uint64{}
+	spaces := map[api.ShardID]kv.Space{1: memkv.New().Space(1), 2: memkv.New().Space(1)}
+	var sequence uint64
+	commit := func(at ...api.ShardID) {
+		sequence++
+		key := bytes.Repeat([]byte{1}, 2000)
+		whole := &api.TrailEntry{Sequence: sequence, TimeMs: int64(sequence) * 1000, Writes: []*api.TrailWrite{{Shard: 1, Key: key}, {Shard: 2, Key: key}}}
+		for _, shard := range at {
+			ends[shard] = Rows('y').Append(spaces[shard], ends[shard], EntryFor(shard, whole))
+		}
+	}
+	named := func() bool {
+		partial, untold, err := Compare(t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+			return Rows('y').Read(spaces[req.Shard], req.From), nil
+		}, shards)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return slices.ContainsFunc(slices.Concat(partial, untold), func(p *Partial) bool { return p.Sequence == 1 })
+	}
+	if commit(2); !named() {
+		t.Fatal("the transaction is not named even at once")
+	}
+	for ends[2] <= keptBytes+trimBytes {
+		commit(shards...)
+	}
+	var unnamed error
+	if !named() {
+		unnamed = errors.New("it is listed neither as in part nor as unknown")
+	}
+	xfail.Known(t, "a partial transaction that is older than the trails goes unnamed", unnamed)
 }

@@ -8,7 +8,7 @@
 | The testers' 287 scripts | 70b4e460 | 275 passed. Eight that failed were fixed afterwards. The given-up, empty node stays. Three could not be staged: two as at 0.1.0, and one by a refusal to start, which was undone. |
 | 3,000 schedules from 9200000 | 5d36164c | None failed. |
 | The older outside checker, seed 270109 | 173efb86 | All 20 plans that ran reported breaches, and it was stopped. Its load calls `IfVersion(0)`, which the Go client now refuses. |
-| 69 variants of a CSV file | 70b4e460 or just before | None was misread. Those refused named a line or the cause. The variants of JSON gave no result in time. |
+| 69 variants of a CSV file, and 43 of JSON lines | 70b4e460 or just before | None was misread. Those refused named a line or the cause. |
 
 ## Testers who wrote none of the code
 

@@ -44,7 +44,7 @@ func (s pages) page(req *api.ChangesRequest, linger time.Duration, between func(
 			call := s.submit(to, &wire.Request{Op: &wire.Request_Changes{Changes: c.Request}})
 			if call.code() == ok {
 				r.Answer(c, call.reply.GetChanges(), s.Wall())
-			} else if !r.Fail(c, call.reply.Error, s.Wall()) {
+			} else if call.code() != api.Error_CURSOR_EXPIRED || !r.Fail(c, call.reply.Error, s.Wall()) {
 				return nil, call.reply.Error
 			}
 			between()

@@ -8,7 +8,15 @@
 | The testers' 287 scripts | 70b4e460 | 275 passed. Eight that failed were fixed afterwards. The given-up, empty node stays. Three could not be staged: two as at 0.1.0, and one by a refusal to start, which was undone. |
 | 3,000 schedules from 9200000 | 5d36164c | None failed. |
 | The older outside checker, seed 270109 | 173efb86 | All 20 plans that ran reported breaches, and it was stopped. Its load calls `IfVersion(0)`, which the Go client now refuses. |
+| `.ci/run` | dfc9b2a5 | Passed, in 16 minutes. |
+| That checker with `IfAbsent()` for `IfVersion(0)`, seed 270110 | 308b12ca | 32 of 33 plans held. One [did not heal](#a-stall-that-is-not-traced). Nobody else has checked the change. |
 | 69 variants of a CSV file, and 43 of JSON lines | 70b4e460 or just before | None was misread. Those refused named a line or the cause. |
+
+## A stall that is not traced
+
+In the plan `old-disk-alone`, n1 was cut off for three seconds. Meanwhile n2 and n3 made eleven shards. 0.6 s later n2 was
+killed, and n3's disk was emptied. With all three running again, those shards waited for n3's old disk, so n3 could not join.
+`status` offered a give-up that risks nothing. No answer was wrong. We do not know whether 0.1.0 does the same.
 
 ## Testers who wrote none of the code
 

@@ -7,7 +7,7 @@
  * A commit has a mutation for the index only while the shard knows the build. A value from before the build is not at
  * stake, since the build's scan brings it.
  *
- * The replica must also testify whenever it would have, had it applied the whole log.
+ * The replica must also testify whenever it would have, had it applied the whole log, and if the build has yet to begin.
  * Each -DNO_* removes one rule, and must fail.
  */
 mtype = { takes, adds, removes, repeats, fences, olderWithBuild, olderWithout };
@@ -18,6 +18,9 @@ bool atStake;  /* the value may have been taken since the build began, here or a
 
 /* What the replica makes of its state and of the commands after that. */
 bool knowsBuild, named, silent;
+
+/* The asker may know a later version than the log's, in which the build is under way, unless the log has removed it. */
+#define laterVersionBuilds (!began || building)
 
 inline apply() {
   if
@@ -74,8 +77,8 @@ init {
      knowsBuild = true;
 #endif
      if
-     :: knowsBuild && !silent -> assert(named || !atStake)
-     :: else -> assert(!building || fenced)
+     :: (knowsBuild || laterVersionBuilds) && !silent -> assert(named || !atStake)
+     :: else -> assert(began && !building || fenced)
      fi
   :: else -> break
   od

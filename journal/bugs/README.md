@@ -427,6 +427,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An UnmarshalJSON method could no longer read `$bytes` itself](bug-method-that-reads-bytes-itself.md)
 - [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)
 - [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)
-- [Updates before a power cut stop all sign-ups (open)](bug-updates-before-a-power-cut-stop-sign-ups.md)
+- [Updates before a power cut stop all sign-ups](bug-updates-before-a-power-cut-stop-sign-ups.md)
 - [Batches of middling records collapse full links (open)](bug-middling-writes-collapse-full-links.md)
 - [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)

@@ -1,4 +1,4 @@
-# Updates before a power cut stop all sign-ups (open)
+# Updates before a power cut stop all sign-ups
 
 **Found by** the test of the fix for [a dark machine](bug-dark-machine-stops-all-sign-ups.md), on nine processes.
 
@@ -6,6 +6,15 @@
 
 **Cause.** The unique index logs a checkpoint that moves without mutations only every 5 to 20 s, and asks for a testimony from there. `Testify` reads one feed, which ends after 1 MiB of the change log, or 4 MiB of large entries. Other indexes' entries count. If more is left, it gives no testimony. The source is stalled, so the checkpoint never moves. The test below shows the missing testimony; the rest is from reading the code.
 
-**Fix.** None has been tried: it was found too late. A testimony could say how far it got, and be asked again from there. `unappliedCommands` has a like limit, of 8 MiB, which was not tested.
+**Fix.** Every reason for which a replica stayed silent was looked at.
 
-**Test.** `TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex` is an expected failure. A replica testifies after 20 updates, and not after 200. It asks once, so a fix that takes several questions must have it ask them too.
+| The replica has | Now |
+|---|---|
+| A long change log | It gives a part, and says how far that goes. The index asks on from there, and counts only the last part as an answer. This needs format 5. |
+| Over 8 MiB that is logged and not applied | It reads all of it, 8 MiB at a time. |
+| An unapplied `Reconciled` or `Load` | It reads past them. The first changes no record, and the second comes before any build. |
+| No definition yet with a build that is under way | It testifies, since the build's scan will bring its values. This needs format 5. |
+
+Reading the whole change log in one answer was rejected: up to 256 MiB would hold up a lane, twice a second.
+
+**Tests.** `TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex` was the expected failure. `TestSignUpsGoOnThoughATestimonyTakesSeveralParts` plays the whole story, and `TestWhichLoggedDefinitionsATestimonyReadsPast` the last two rows. The second row has no test of its own.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,4 +182,27 @@ func TestSignUpsGoOnBesideAnUndecidedTransactionAndTakeNoneOfItsValues(t *testin
 		w.stallByPowerCut()
 		w.takesOnlyNewValues()
 	}
+}
+
+// Megabytes of another index's entries come between the unique index's checkpoint and the sign-up that it forgets.
+func TestSignUpsGoOnThoughATestimonyTakesSeveralParts(t *testing.T) {
+	t.Parallel()
+	w := newSignUps(t, 1)
+	byCity := &api.IndexDefinition{Partition: []string{"city"}, Include: []string{"bio"}, Shards: 1}
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{
+		CreateIndex: &api.CreateIndex{Name: &api.IndexName{Table: users, Index: "by_city"}, Definition: byCity},
+	}}, func() {})
+	w.await("the index", func() bool { return w.altering == 0 })
+	w.rest()
+	snapshots, c := w.copyDisks(w.index), w.newClient("client")
+	for city := range int64(20) {
+		profile, done := fields{"city": city, "bio": strings.Repeat("x", 300_000)}, false
+		c.write(w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": w.first}, profile), func(*api.WriteReply) { done = true })
+		w.await("the update", func() bool { return done })
+	}
+	w.signsUp(w.first, "ada")
+	w.sleep(1200 * time.Millisecond)
+	w.putBack(snapshots)
+	w.stallByPowerCut()
+	w.takesOnlyNewValues()
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -205,15 +206,14 @@ func (w *watched) Rows() uint64 {
 	return 0
 }
 
-func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
 	machine, can := w.Machine.(shard.Testifier)
 	if !can {
-		return nil, false
+		return nil
 	}
-	for i, command := range unapplied {
-		unapplied[i] = bytes.TrimSuffix(command, nextField)
-	}
-	return machine.Testify(to, question, unapplied)
+	return machine.Testify(to, question, func(yield func([]byte) bool) {
+		unapplied(func(command []byte) bool { return yield(bytes.TrimSuffix(command, nextField)) })
+	})
 }
 
 func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -24,16 +25,20 @@ func (r *replica) testify(req *shard.Request) {
 	if len(dark) == 0 {
 		return
 	}
-	unapplied, ok := r.unappliedCommands()
 	unlogged, known := r.valuesOfAttempts(req)
-	if !ok || !known {
+	testimony := machine.Testify(req.From.Shard, req.GetTestify(), func(yield func([]byte) bool) {
+		known = r.visitUnapplied(yield) && known
+	})
+	// A joiner that is still empty does not know the index, but it has helped to commit nothing either.
+	if testimony == nil && r.rejoin.Empty() {
+		testimony = &wire.Testimony{}
+	}
+	// An older program would take a part for the whole.
+	if !known || testimony == nil || testimony.MoreAfter != 0 && version.Lacks(r.set.View().Format, version.Format5) {
 		return
 	}
-	// A joiner that is still empty does not know the index, but it has helped to commit nothing either.
-	if values, ok := machine.Testify(req.From.Shard, req.GetTestify(), unapplied); ok || r.rejoin.Empty() {
-		testimony := &wire.Testimony{Inquest: req.GetTestify().Inquest, Values: append(values, unlogged...), Dark: dark}
-		env{r: r}.Tell(req.From, &wire.Request{Op: &wire.Request_Testimony{Testimony: testimony}})
-	}
+	testimony.Inquest, testimony.Values, testimony.Dark = req.GetTestify().Inquest, append(testimony.Values, unlogged...), dark
+	env{r: r}.Tell(req.From, &wire.Request{Op: &wire.Request_Testimony{Testimony: testimony}})
 }
 
 // valuesOfAttempts asks this replica's leader, if any, for the values that it has claimed and may yet log. A leader
@@ -61,23 +66,23 @@ func (r *replica) darkNodes() (nodes []api.NodeID) {
 	return slices.DeleteFunc(nodes, func(node api.NodeID) bool { return node == r.set.Self || !r.set.Peer(node).Down })
 }
 
-// unappliedCommands returns the machine's commands that are logged and not applied, unless they are too many to read.
-func (r *replica) unappliedCommands() (commands [][]byte, ok bool) {
-	last := r.log.LastIndex()
-	if last <= r.applied.Index {
-		return nil, true
-	}
-	entries, err := storage{r}.Entries(r.applied.Index+1, last+1, maxUndecidedBytes)
-	if err != nil || entries[len(entries)-1].GetIndex() != last {
-		return nil, false
-	}
-	for _, e := range entries {
-		for data := e.Data; len(data) > 0 && e.GetType() == raftpb.EntryNormal; {
-			command, n := protowire.ConsumeBytes(data)
-			if data = data[n:]; len(command) > 0 && command[0] != checkCommand {
-				commands = append(commands, command)
+// visitUnapplied shows visit the machine's commands that are logged and not applied, until it returns false. Only a few
+// megabytes of them are in memory at once. It fails if the log cannot be read.
+func (r *replica) visitUnapplied(visit func(command []byte) bool) (ok bool) {
+	for next, last := r.applied.Index+1, r.log.LastIndex(); next <= last; {
+		entries, err := storage{r}.Entries(next, last+1, maxUndecidedBytes)
+		if err != nil || len(entries) == 0 {
+			return false
+		}
+		next += uint64(len(entries))
+		for _, e := range entries {
+			for data := e.Data; len(data) > 0 && e.GetType() == raftpb.EntryNormal; {
+				command, n := protowire.ConsumeBytes(data)
+				if data = data[n:]; len(command) > 0 && command[0] != checkCommand && !visit(command) {
+					return true
+				}
 			}
 		}
 	}
-	return commands, true
+	return true
 }

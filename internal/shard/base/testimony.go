@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -11,24 +12,29 @@ import (
 
 // Testify makes a base shard a shard.Testifier. See index/unique/stalled.go for its use.
 // model/testimony_log.pml checks which definitions it may read past.
-func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
 	b, feed := m.build(q.Build), &wire.Feed{}
 	if m.fenced {
-		return nil, false
+		return nil
 	}
 	if b != nil {
 		feed = m.feed(b, to, q.Checkpoint, maxBytesRead)
 	}
-	if feed.Trimmed || feed.More {
-		return nil, false
+	if feed.Trimmed {
+		return nil
 	}
 	knowsBuild, version := b != nil, m.table.GetVersion()
-	list := func(mutations []*wire.Mutation) { values = appendTaken(values, mutations, to) }
+	said := &wire.Testimony{}
+	list := func(mutations []*wire.Mutation) { said.Values = appendTaken(said.Values, mutations, to) }
 	list(feed.Mutations)
+	if feed.More { // Whatever is applied before the next question comes after this part, so the last part misses nothing.
+		said.MoreAfter = feed.Through
+		return said
+	}
 	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
 		list(branch.Change.Mutations)
 	}
-	for _, command := range unapplied {
+	for command := range unapplied {
 		var c wire.BaseCommand
 		// A power cut can set the applied state back to before a recent definition. That changes no record, and every
 		// change from the build's start on has its mutations. So the testimony is the same as if it had been applied.
@@ -36,21 +42,27 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (
 			if c.Define.Version > version {
 				hasBuild := kept(topology.Build(c.Define, q.Build))
 				if knowsBuild && !hasBuild {
-					return nil, false
+					return nil
 				}
 				knowsBuild, version = hasBuild, c.Define.Version
 			}
 			continue
 		}
-		// Any other kind of command, such as a fence, may lead to values that this log does not show.
-		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !isUpkeep(&c) {
-			return nil, false
+		// Any other kind of command, such as a fence, may lead to values that this log does not show. A load comes
+		// before the table's first build.
+		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !c.Reconciled && c.Load == nil && !isUpkeep(&c) {
+			return nil
 		}
 		list(c.Commit.GetMutations())
 		list(c.Txn.GetPrepare().GetChange().GetMutations())
 		list(c.Txn.GetCommit().GetChange().GetMutations())
 	}
-	return values, knowsBuild
+	// A build is removed for good. So a log that lacks one which a later version has is from before it began, and the
+	// build's scan will bring its values.
+	if !knowsBuild && version >= q.BuildingIn {
+		return nil
+	}
+	return said
 }
 
 // listAttempts answers at once with the values that the attempts under way have claimed at the asking index shard.

@@ -1,13 +1,12 @@
 package base
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -31,9 +30,9 @@ func TestATestimonyListsTheValuesOfPreparedBranches(t *testing.T) {
 	m.Begin(2)
 	m.Apply(wire.Encode(&wire.BaseCommand{Define: table}))
 	m.Apply(wire.Encode(prepare("applied")))
-	values, ok := m.Testify(9, &wire.Testify{Build: 1}, [][]byte{wire.Encode(prepare("logged"))})
-	if got := fmt.Sprintf("%s", values); !ok || got != "[applied logged]" {
-		t.Errorf("the testimony is %s (%t)", got, ok)
+	said := m.Testify(9, &wire.Testify{Build: 1}, slices.Values([][]byte{wire.Encode(prepare("logged"))}))
+	if got := fmt.Sprintf("%s", said.GetValues()); got != "[applied logged]" {
+		t.Errorf("the testimony is %v", said)
 	}
 }
 
@@ -54,6 +53,8 @@ func TestWhichLoggedDefinitionsATestimonyReadsPast(t *testing.T) {
 	}{
 		"keeps the build":                {[][]byte{define(2, 1, index), define(3, 1, index)}, true},
 		"adds the build":                 {[][]byte{define(2, 1), define(3, 1), define(4, 1, index)}, true},
+		"is from before the build":       {[][]byte{define(1, 1), wire.Encode(&wire.BaseCommand{Load: &wire.Load{}})}, true},
+		"precedes a reconciliation":      {[][]byte{define(2, 1, index), wire.Encode(&wire.BaseCommand{Reconciled: true})}, true},
 		"lacks the build":                {[][]byte{define(2, 1), define(3, 1)}, false},
 		"is outdated, and has the build": {[][]byte{define(3, 1), define(2, 1, index)}, false},
 		"removes the build for a while":  {[][]byte{define(2, 1, index), define(3, 1), define(4, 1, index)}, false},
@@ -62,7 +63,7 @@ func TestWhichLoggedDefinitionsATestimonyReadsPast(t *testing.T) {
 		m := Open(1, memkv.New().Space(1), nil, Options{}).(*machine)
 		m.Begin(2)
 		m.Apply(c.log[0])
-		if _, ok := m.Testify(9, &wire.Testify{Build: 1}, c.log[1:]); ok != c.testifies {
+		if ok := m.Testify(9, &wire.Testify{Build: 1, BuildingIn: 2}, slices.Values(c.log[1:])) != nil; ok != c.testifies {
 			t.Errorf("past a definition that %s, the replica testifies: %t", name, ok)
 		}
 	}
@@ -77,27 +78,31 @@ func TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex(t *testing.T) {
 		Build: 2, State: api.Index_READY, Ranges: []*api.Range{{Shard: 10}},
 		Definition: &api.IndexDefinition{Partition: []string{"city"}, Include: []string{"bio"}},
 	}}}
-	testifiesAfter := func(updates int) bool {
-		space := memkv.New().Space(1)
-		m := Open(1, space, nil, Options{})
-		m.Begin(2)
-		m.Apply(wire.Encode(&wire.BaseCommand{Define: table}))
-		for range updates {
-			m.Apply(wire.Encode(&wire.BaseCommand{Commit: &wire.Commit{
-				Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Op: wire.Commit_REPLACE, Key: []byte("key"), Record: []byte("record"),
-				Mutations: []*wire.Mutation{{Shard: 10, Key: []byte("citykey"), RecordAt: 4, Fields: make([]byte, 32_000)}},
-			}}))
+	space := memkv.New().Space(1)
+	m := Open(1, space, nil, Options{})
+	m.Begin(2)
+	m.Apply(wire.Encode(&wire.BaseCommand{Define: table}))
+	var taken, listed [][]byte
+	for i := range 400 {
+		e := &wire.Mutation{Shard: 10, Key: []byte("citykey"), RecordAt: 4, Fields: make([]byte, 32_000)}
+		if i%7 == 0 {
+			e = &wire.Mutation{Shard: 9, Key: fmt.Appendf(nil, "%04dkey", i), RecordAt: 4}
+			taken = append(taken, e.Key[:4])
 		}
-		rebooted := Open(1, space, m.State(), Options{}).(*machine)
-		_, ok := rebooted.Testify(9, &wire.Testify{Build: 1}, nil)
-		return ok
+		m.Apply(wire.Encode(&wire.BaseCommand{Commit: &wire.Commit{
+			Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Op: wire.Commit_REPLACE, Key: []byte("key"), Record: []byte("record"),
+			Mutations: []*wire.Mutation{e},
+		}}))
 	}
-	if !testifiesAfter(20) {
-		t.Fatal("it gives no testimony even after 20 updates")
+	rebooted := Open(1, space, m.State(), Options{}).(*machine)
+	for question := (&wire.Testify{Build: 1}); ; {
+		part := rebooted.Testify(9, question, slices.Values([][]byte{}))
+		listed = append(listed, part.GetValues()...)
+		if question.Checkpoint = part.GetMoreAfter(); question.Checkpoint == 0 {
+			break
+		}
 	}
-	var silent error
-	if !testifiesAfter(200) {
-		silent = errors.New("after 200 updates of 32 KB for another index, the replica gives no testimony")
+	if !slices.EqualFunc(listed, taken, slices.Equal) {
+		t.Errorf("the parts list %s, and not %s", listed, taken)
 	}
-	xfail.Known(t, "updates before a power cut stop all sign-ups", silent)
 }

@@ -35,6 +35,8 @@ type inquest struct {
 	open map[api.ShardID]map[api.NodeID]bool
 	// unsettled holds the values that a testimony has listed.
 	unsettled map[string]bool
+	// heard has, for a replica that testifies in parts, the LSN up to which it has listed its changes.
+	heard map[shard.Address]api.LSN
 }
 
 // MayLack reports whether the shard may have forgotten a holder of a value.
@@ -65,23 +67,36 @@ func (w *Witness) tickInquest() {
 	if q.askAt = now + askInterval; q.open == nil {
 		w.openInquest(q)
 	}
-	for position, source := range ranges {
+	for _, source := range ranges {
 		if q.open[source.Shard] == nil {
 			continue
 		}
-		question := &wire.Testify{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: w.state.Checkpoint(position)}
 		for _, m := range view.Shard(source.Shard).GetMembers() {
-			to := shard.Address{Node: m.Node, Shard: source.Shard}
-			w.term.Tell(to, &wire.Request{Op: &wire.Request_Testify{Testify: question}})
+			w.ask(q, shard.Address{Node: m.Node, Shard: source.Shard})
 		}
 	}
+}
+
+// ask has a replica testify to what neither the shard nor the inquest has of it yet.
+func (w *Witness) ask(q *inquest, replica shard.Address) {
+	position, isSource := w.state.Source(replica.Shard)
+	if !isSource {
+		return
+	}
+	question := &wire.Testify{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: max(w.state.Checkpoint(position), q.heard[replica])}
+	view := w.term.View()
+	table := view.Table(w.state.Table.Id)
+	if x := topology.Build(table, question.Build); x != nil && x.State == api.Index_BUILDING && !version.Lacks(view.Format, version.Format5) {
+		question.BuildingIn = table.Version
+	}
+	w.term.Tell(replica, &wire.Request{Op: &wire.Request_Testify{Testify: question}})
 }
 
 func sameRanges(a, b []*api.Range) bool { return slices.EqualFunc(a, b, (*api.Range).EqualVT) }
 
 // openInquest accounts for each source that has a leader by the first two steps of witness.go.
 func (w *Witness) openInquest(q *inquest) {
-	q.open, q.unsettled = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}
+	q.open, q.unsettled, q.heard = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}, map[shard.Address]api.LSN{}
 	for _, source := range q.ranges {
 		q.open[source.Shard] = map[api.NodeID]bool{}
 		w.awaitIntents(source.Shard, true, func(undecided *wire.Testimony) {
@@ -110,6 +125,13 @@ func (w *Witness) Hear(from shard.Address, testimony *wire.Testimony) {
 		return
 	}
 	q.unsettle(testimony)
+	if testimony.MoreAfter != 0 {
+		if testimony.MoreAfter > q.heard[from] { // The answer to a repeated question leads to no further one.
+			q.heard[from] = testimony.MoreAfter
+			w.ask(q, from)
+		}
+		return
+	}
 	said := q.open[from.Shard]
 	said[from.Node] = true
 	plan := w.term.View().Shard(from.Shard)

@@ -79,7 +79,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 	}
 	command := schema.Hash(fmt.Appendf(nil, "%d %q %q", r.At.UnixMicro(), slices.Sorted(slices.Values(r.Tables)), r.As))
 	var copies []*archive.Copy
-	if r.atUs, copies, err = m.Choose(r.store, cmp.Or(r.atUs, r.moment(view, m.ID, command)), r.Tables); err != nil {
+	if r.atUs, copies, err = r.choose(m, cmp.Or(r.atUs, r.moment(view, m.ID, command))); err != nil {
 		return nil, err
 	}
 	r.result = Restored{At: time.UnixMicro(r.atUs).UTC()}
@@ -123,6 +123,13 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		return nil, fmt.Errorf("--without-index: these tables had no index %q at that moment; name one as TABLE/INDEX", unmatched[0])
 	}
 	return targets, nil
+}
+
+func (r *restore) choose(m *archive.Manifest, atUs int64) (int64, []*archive.Copy, error) {
+	if r.At.IsZero() {
+		return m.ChooseEnds(r.store, atUs, r.Tables)
+	}
+	return m.Choose(r.store, atUs, r.Tables)
 }
 
 func taken(t *api.Table) error {

@@ -150,7 +150,7 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 		return nil, errors.Join(err, failure)
 	}
 	if latest.Prunes != m.Prunes {
-		if _, _, err = latest.Choose(r.store, r.atUs, r.Tables); err == nil {
+		if _, _, err = r.choose(latest, r.atUs); err == nil {
 			return r.loadAll(ctx)
 		}
 	}

@@ -36,7 +36,8 @@ func (s *trackedStore) Put(ctx context.Context, name string, data []byte) error 
 
 func (s *trackedStore) Swap(ctx context.Context, name string, old, data []byte) error {
 	err := s.Store.Swap(ctx, name, old, data)
-	if err != nil && !errors.Is(err, store.ErrChanged) && !errors.Is(err, syscall.ENOSPC) {
+	// Even a conflict leaves a doubt, since a bucket reports one to the repeat of a write that is still under way.
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.inDoubt, s.replaced = len(s.names), old

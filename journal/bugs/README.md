@@ -430,3 +430,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Updates before a power cut stop all sign-ups (open)](bug-updates-before-a-power-cut-stop-sign-ups.md)
 - [Batches of middling records collapse full links (open)](bug-middling-writes-collapse-full-links.md)
 - [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)
+- [A restore of two dropped tables lacked the last writes of the second](bug-restore-of-two-dropped-tables.md)
+- [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)

@@ -42,7 +42,7 @@ func TestDoubts(t *testing.T) {
 	for name, scenario := range map[string]func(rig){
 		"another restore": anotherRestore, "unseen table": unseenTable, "lost file": lostFile, "full store": fullStore,
 		"verify beside a prune": verifyBesideAPrune, "failed index": failedIndex, "lost loads": lostLoads,
-		"first release": firstRelease,
+		"first release": firstRelease, "two drops": twoDrops, "late manifest": lateManifest,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
@@ -252,4 +252,55 @@ func firstRelease(r rig) {
 		_, err = backup.PruneOlder(ctx, place, 0)
 		r.check(err)
 	}
+}
+
+// Each table that is named comes back with its last writes, though they were dropped one after the other.
+func twoDrops(r rig) {
+	ctx, place := r.Context(), r.folder()
+	first, second := r.createAccounts("first", 3), r.createAccounts("second", 3)
+	b := r.open(place)
+	wantFirst := r.read("first")
+	r.check(errors.Join(b.Cut(ctx), first.Drop(ctx), b.Cut(ctx)))
+	_, err := second.Put(ctx, account{9, "last@second", "last"})
+	wantSecond := r.read("second")
+	r.check(errors.Join(err, second.Drop(ctx), b.Cut(ctx)))
+
+	options := backup.RestoreOptions{Tables: []string{"first", "second"}}
+	interrupted, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	options.Progress = func(string, int64, int64) { interrupt() }
+	if _, err := backup.Restore(interrupted, r.Client, place, options); !errors.Is(err, context.Canceled) {
+		r.Fatalf("the first run was not interrupted: %v", err)
+	}
+	r.check(errors.Join(b.Cut(ctx), r.restore(place, options)))
+	r.has("first", wantFirst)
+	r.has("second", wantSecond)
+}
+
+// conflicting is a bucket that holds a manifest back, and meanwhile answers each repeat of it with a conflict.
+type conflicting struct {
+	store.Store
+	arrive func() error
+}
+
+func (s *conflicting) Swap(ctx context.Context, name string, old, data []byte) error {
+	if s.arrive == nil {
+		s.arrive = func() error { return s.Store.Swap(ctx, name, old, data) }
+	}
+	return store.ErrChanged
+}
+
+func lateManifest(r rig) {
+	p := r.beginPast()
+	b := r.open(p.place)
+	for range 3 {
+		p.changeAndCut(b)
+	}
+	place := &conflicting{Store: p.place}
+	if _, err := backup.Prune(r.Context(), place, time.Now()); !errors.Is(err, store.ErrChanged) {
+		r.Fatalf("the prune did not give up: %v", err)
+	}
+	r.check(place.arrive())
+	r.check(r.restore(p.place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "whole"}))
+	r.has("whole", r.read("accounts"))
 }

@@ -34,9 +34,7 @@ func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, 
 		if len(copies) == 0 {
 			return 0, nil, fmt.Errorf("the backup has no table %q; `ledgerline backup verify` lists those that it has", name)
 		}
-		// A dropped table that is copied again comes after its successor in the list.
-		last := slices.MaxFunc(copies, func(a, b *Copy) int { return cmp.Compare(a.ThroughUs, b.ThroughUs) })
-		latest = min(latest, last.ThroughUs)
+		latest = min(latest, lastOf(copies).ThroughUs)
 	}
 	if atUs = cmp.Or(atUs, latest); atUs > m.ThroughUs {
 		return 0, nil, fmt.Errorf("the backup ends at %s, before %s", Moment(m.ThroughUs), Moment(atUs))
@@ -68,6 +66,38 @@ func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, 
 		}
 	}
 	return atUs, chosen, nil
+}
+
+// ChooseEnds is Choose for a caller who wants the last writes of some tables, and no certain moment. A table whose drop
+// the backup has seen does not hold the moment back: its copy is chosen though it ends earlier, since nothing can have
+// changed it since. A moment is given only to go on with an earlier choice.
+func (m *Manifest) ChooseEnds(s store.Store, atUs int64, tables []string) (int64, []*Copy, error) {
+	var ended []*Copy
+	var others []string
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(tables))) {
+		copies := slices.DeleteFunc(m.usable(name), func(c *Copy) bool { return atUs != 0 && c.FromUs > atUs })
+		if len(copies) > 0 && lastOf(copies).DroppedUs != 0 && (atUs == 0 || lastOf(copies).ThroughUs <= atUs) {
+			ended = append(ended, lastOf(copies))
+		} else {
+			others = append(others, name)
+		}
+	}
+	switch {
+	case len(ended) == 0:
+		return m.Choose(s, atUs, others)
+	case len(others) == 0:
+		return cmp.Or(atUs, lastOf(ended).ThroughUs), ended, nil
+	}
+	chosenUs, chosen, err := m.Choose(s, atUs, others)
+	if err == nil && atUs == 0 { // A table that lacks its last writes may have put the moment before another's drop.
+		return m.ChooseEnds(s, chosenUs, tables)
+	}
+	return chosenUs, append(chosen, ended...), err
+}
+
+// lastOf goes by the copies' ends, since a dropped table that is copied again comes after its successor in the list.
+func lastOf(copies []*Copy) *Copy {
+	return slices.MaxFunc(copies, func(a, b *Copy) int { return cmp.Compare(a.ThroughUs, b.ThroughUs) })
 }
 
 // Has reports whether the copy can restore a moment.

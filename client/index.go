@@ -50,7 +50,7 @@ type IndexSpec struct {
 	// for text that people type in either case. See journal/storage/documents-and-keys.md.
 	CaseInsensitive bool
 	// NoSpreading keeps every value on one shard, however many writes it takes.
-	// It keeps pages cheap after a burst, since a spread is for good: such a page took 1.05 to 1.09 times a clean one, against 2.4 when
+	// It keeps pages cheap after a burst, which a spread outlasts: such a page took 1.05 to 1.09 times a clean one, against 2.4 when
 	// spread. It is off since a hot value then has writes refused: 47% in "bench hot", against 0.14%. Turn it on if one shard can take
 	// every value's steady rate. See journal/storage/churn.md and journal/indexes/hot-values.md.
 	NoSpreading bool

@@ -1954,7 +1954,9 @@ type ScanReply struct {
 	// Only if they were asked for. The keys of the last may go on in the first of the next page.
 	Duplicates []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// Only if it was asked for.
-	Followed      *Followed `protobuf:"bytes,24,opt,name=followed,proto3" json:"followed,omitempty"`
+	Followed *Followed `protobuf:"bytes,24,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
+	Inexact       bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2059,13 @@ func (x *ScanReply) GetFollowed() *Followed {
 		return x.Followed
 	}
 	return nil
+}
+
+func (x *ScanReply) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -2326,7 +2335,9 @@ type QueryReply struct {
 	// As the cursor of the same query, this gives the page before, with its rows in the same order. Empty on the first.
 	PreviousCursor string `protobuf:"bytes,275,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
 	// By so much the shard's memory fell short of `look_back_ms`.
-	ForgottenMs   uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
+	Inexact       bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2422,6 +2433,13 @@ func (x *QueryReply) GetForgottenMs() uint32 {
 		return x.ForgottenMs
 	}
 	return 0
+}
+
+func (x *QueryReply) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -2995,7 +3013,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xeb\x02\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\x85\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -3008,7 +3026,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
 	"duplicates\x123\n" +
-	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowedB\t\n" +
+	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowed\x12\x18\n" +
+	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
 	"\a_lag_ms\"\x87\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
@@ -3035,7 +3054,7 @@ const file_api_data_proto_rawDesc = "" +
 	"lookBackMs\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xaa\x02\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xc4\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -3046,7 +3065,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
 	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursor\x12!\n" +
-	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMsB\t\n" +
+	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x18\n" +
+	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
 	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +

@@ -664,6 +664,7 @@ func (m *ScanReply) CloneVT() *ScanReply {
 	r.Count = m.Count
 	r.ForgottenMs = m.ForgottenMs
 	r.Followed = m.Followed.CloneVT()
+	r.Inexact = m.Inexact
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -807,6 +808,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r.Count = m.Count
 	r.PreviousCursor = m.PreviousCursor
 	r.ForgottenMs = m.ForgottenMs
+	r.Inexact = m.Inexact
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1851,6 +1853,9 @@ func (this *ScanReply) EqualVT(that *ScanReply) bool {
 	if !this.Followed.EqualVT(that.Followed) {
 		return false
 	}
+	if this.Inexact != that.Inexact {
+		return false
+	}
 	if len(this.Duplicates) != len(that.Duplicates) {
 		return false
 	}
@@ -2036,6 +2041,9 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 		return false
 	}
 	if this.ForgottenMs != that.ForgottenMs {
+		return false
+	}
+	if this.Inexact != that.Inexact {
 		return false
 	}
 	if this.PreviousCursor != that.PreviousCursor {
@@ -3832,6 +3840,18 @@ func (m *ScanReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x9a
 		}
 	}
+	if m.Inexact {
+		i--
+		if m.Inexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Followed != nil {
 		size, err := m.Followed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4207,6 +4227,18 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0x9a
+	}
+	if m.Inexact {
+		i--
+		if m.Inexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ForgottenMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMs))
@@ -5318,6 +5350,9 @@ func (m *ScanReply) SizeVT() (n int) {
 		l = m.Followed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Inexact {
+		n += 3
+	}
 	if len(m.Duplicates) > 0 {
 		for _, e := range m.Duplicates {
 			l = e.SizeVT()
@@ -5463,6 +5498,9 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.ForgottenMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMs))
+	}
+	if m.Inexact {
+		n += 3
 	}
 	l = len(m.PreviousCursor)
 	if l > 0 {
@@ -9755,6 +9793,26 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inexact = bool(v != 0)
 		case 275:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)
@@ -10749,6 +10807,26 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inexact = bool(v != 0)
 		case 275:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCursor", wireType)

@@ -81,7 +81,9 @@ type TrailReply struct {
 	Entries []*TrailEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Next    uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Some entries between `from` and the first of these are no longer kept.
-	Trimmed       bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// The shards that this one has replaced had entries up to this time, which are gone. It is 0 if they had none.
+	LeftBehindMs  int64 `protobuf:"varint,4,opt,name=left_behind_ms,json=leftBehindMs,proto3" json:"left_behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *TrailReply) GetTrimmed() bool {
 		return x.Trimmed
 	}
 	return false
+}
+
+func (x *TrailReply) GetLeftBehindMs() int64 {
+	if x != nil {
+		return x.LeftBehindMs
+	}
+	return 0
 }
 
 // TrailEntry is one transaction that has committed.
@@ -284,12 +293,13 @@ const file_api_trail_proto_rawDesc = "" +
 	"\x0fapi/trail.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"E\n" +
 	"\fTrailRequest\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\"o\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"\x95\x01\n" +
 	"\n" +
 	"TrailReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.v1.TrailEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
-	"\atrimmed\x18\x03 \x01(\bR\atrimmed\"\xab\x01\n" +
+	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12$\n" +
+	"\x0eleft_behind_ms\x18\x04 \x01(\x03R\fleftBehindMs\"\xab\x01\n" +
 	"\n" +
 	"TrailEntry\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x06R\x06leader\x12\x1a\n" +

@@ -45,6 +45,7 @@ func (m *TrailReply) CloneVT() *TrailReply {
 	r := new(TrailReply)
 	r.Next = m.Next
 	r.Trimmed = m.Trimmed
+	r.LeftBehindMs = m.LeftBehindMs
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*TrailEntry, len(rhs))
 		for k, v := range rhs {
@@ -166,6 +167,9 @@ func (this *TrailReply) EqualVT(that *TrailReply) bool {
 		return false
 	}
 	if this.Trimmed != that.Trimmed {
+		return false
+	}
+	if this.LeftBehindMs != that.LeftBehindMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -320,6 +324,11 @@ func (m *TrailReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeftBehindMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftBehindMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Trimmed {
 		i--
@@ -502,6 +511,9 @@ func (m *TrailReply) SizeVT() (n int) {
 	}
 	if m.Trimmed {
 		n += 2
+	}
+	if m.LeftBehindMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftBehindMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -747,6 +759,25 @@ func (m *TrailReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Trimmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftBehindMs", wireType)
+			}
+			m.LeftBehindMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftBehindMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

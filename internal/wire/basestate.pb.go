@@ -1338,9 +1338,11 @@ type BaseState struct {
 	// The latest results of the newest epoch, in the form of a pack, until there are enough to store.
 	Gathered []byte `protobuf:"bytes,160,opt,name=gathered,proto3" json:"gathered,omitempty"`
 	// nil if there are none.
-	Lapses        *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lapses *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
+	// The time of the last entry in the trails of the shard's ancestors, or 0.
+	TrailLeftBehindMs int64 `protobuf:"varint,311,opt,name=trail_left_behind_ms,json=trailLeftBehindMs,proto3" json:"trail_left_behind_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
@@ -1539,6 +1541,13 @@ func (x *BaseState) GetLapses() *Lapses {
 		return x.Lapses
 	}
 	return nil
+}
+
+func (x *BaseState) GetTrailLeftBehindMs() int64 {
+	if x != nil {
+		return x.TrailLeftBehindMs
+	}
+	return 0
 }
 
 // DirtyLog has an entry for each commit after its start.
@@ -1757,6 +1766,8 @@ type Final struct {
 	Captured  *Captured   `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	// The child is to keep the floor and the timelines of `captured` for this parent's hashes alone.
 	CapturedApart bool `protobuf:"varint,51,opt,name=captured_apart,json=capturedApart,proto3" json:"captured_apart,omitempty"`
+	// The time of the last entry in the trails of the parent and its ancestors, or 0. There are none before format 5.
+	TrailUntilMs  int64 `protobuf:"varint,52,opt,name=trail_until_ms,json=trailUntilMs,proto3" json:"trail_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1831,6 +1842,13 @@ func (x *Final) GetCapturedApart() bool {
 		return x.CapturedApart
 	}
 	return false
+}
+
+func (x *Final) GetTrailUntilMs() int64 {
+	if x != nil {
+		return x.TrailUntilMs
+	}
+	return 0
 }
 
 // Pull asks a parent for the next rows.
@@ -2878,7 +2896,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xa3\a\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xd5\a\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2907,7 +2925,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\ttrail_end\x18\xb6\x02 \x01(\x04R\btrailEnd\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12\x1b\n" +
 	"\bgathered\x18\xa0\x01 \x01(\fR\bgathered\x120\n" +
-	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"W\n" +
+	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\x120\n" +
+	"\x14trail_left_behind_ms\x18\xb7\x02 \x01(\x03R\x11trailLeftBehindMs\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -2925,14 +2944,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04kept\x18\n" +
 	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
 	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18\f \x01(\rR\x06behind\"\xf8\x01\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"\x9e\x02\n" +
 	"\x05Final\x12*\n" +
 	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
 	"\x04eras\x18~ \x01(\rR\x04eras\x128\n" +
 	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12%\n" +
-	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\"E\n" +
+	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\x12$\n" +
+	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\"E\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa3\x01\n" +

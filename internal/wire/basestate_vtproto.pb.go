@@ -505,6 +505,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.TrailEnd = m.TrailEnd
 	r.Captured = m.Captured.CloneVT()
 	r.Lapses = m.Lapses.CloneVT()
+	r.TrailLeftBehindMs = m.TrailLeftBehindMs
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -645,6 +646,7 @@ func (m *Final) CloneVT() *Final {
 	r.Eras = m.Eras
 	r.Captured = m.Captured.CloneVT()
 	r.CapturedApart = m.CapturedApart
+	r.TrailUntilMs = m.TrailUntilMs
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Table = vtpb.CloneVT()
@@ -1834,6 +1836,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.TrailEnd != that.TrailEnd {
 		return false
 	}
+	if this.TrailLeftBehindMs != that.TrailLeftBehindMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1974,6 +1979,9 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if this.CapturedApart != that.CapturedApart {
+		return false
+	}
+	if this.TrailUntilMs != that.TrailUntilMs {
 		return false
 	}
 	if this.EraDue != that.EraDue {
@@ -3796,6 +3804,13 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrailLeftBehindMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailLeftBehindMs))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.TrailEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailEnd))
 		i--
@@ -4284,6 +4299,13 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.TrailUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailUntilMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.CapturedApart {
 		i--
@@ -5862,6 +5884,9 @@ func (m *BaseState) SizeVT() (n int) {
 	if m.TrailEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailEnd))
 	}
+	if m.TrailLeftBehindMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailLeftBehindMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5974,6 +5999,9 @@ func (m *Final) SizeVT() (n int) {
 	}
 	if m.CapturedApart {
 		n += 3
+	}
+	if m.TrailUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailUntilMs))
 	}
 	if m.EraDue {
 		n += 3
@@ -10143,6 +10171,25 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrailLeftBehindMs", wireType)
+			}
+			m.TrailLeftBehindMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrailLeftBehindMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10774,6 +10821,25 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CapturedApart = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrailUntilMs", wireType)
+			}
+			m.TrailUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrailUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 125:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)

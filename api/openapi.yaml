@@ -627,6 +627,7 @@ components:
         cursor: {type: string, minLength: 1, description: Absent on the last page.}
         previous_cursor: {type: string, description: "As the cursor of the same query, it gives the page before. Absent on the first page."}
         stopped_early: {type: boolean, description: "True if the page ended before it was full, perhaps with no row. The cursor goes on."}
+        inexact: {type: boolean, description: "True if the pages of this count may miss or double a row that moves. That is so only during an upgrade."}
         lag_ms: {$ref: "#/components/schemas/Lag", description: In every page of an index.}
     Table:
       type: object

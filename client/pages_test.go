@@ -147,3 +147,29 @@ func TestACountOfAnIndexAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
 	_, err = c.Query(t.Context(), req)
 	wantError(t, err, ErrInvalid)
 }
+
+// The census of the table does not end in its first call, and an old node could not go on with it.
+func TestALongCountDuringAnUpgradeSaysThatItIsInexact(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Format = version.Format5 - 1
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case req.Query != nil && req.Query.Cursor == "":
+			return &api.NativeReply{Query: &api.QueryReply{Count: 1000, Cursor: "further"}}
+		case req.Query != nil:
+			return &api.NativeReply{Query: &api.QueryReply{Count: 7}}
+		case req.Shard == 2:
+			return &api.NativeReply{Scan: &api.ScanReply{}}
+		}
+		return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+	}
+	f.catalog.Tables[0].Ranges = append(f.catalog.Tables[0].Ranges, &api.Range{Shard: 9, Start: 1})
+	c := f.dial(patient)
+	count, err := c.Table("t").Index("x").Count(t.Context(), Query{Match: record.Doc{}.With("id", record.Int(1))})
+	if wantError(t, err, ErrInexact); count != 1007 {
+		t.Errorf("it counts %d", count)
+	}
+	if page, err := c.Scan(t.Context(), &api.ScanRequest{Table: "t", Index: "x", Count: true}); !page.GetInexact() {
+		t.Errorf("a scan gets %v and %v", page, err)
+	}
+}

@@ -116,7 +116,7 @@ func (x Index) page(ctx context.Context, q Query, count bool) (Page, error) {
 		return Page{}, err
 	}
 	page := newPage(reply.Records, reply.Versions, reply.Cursor, reply.LagMs, reply.Count)
-	page.StoppedEarly, page.PreviousCursor = reply.StoppedEarly, reply.PreviousCursor
+	page.StoppedEarly, page.PreviousCursor, page.inexact = reply.StoppedEarly, reply.PreviousCursor, reply.Inexact
 	return page, nil
 }
 

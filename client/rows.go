@@ -1,12 +1,17 @@
 package client
 
 import (
+	"errors"
 	"iter"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
+
+// ErrInexact comes together with a count that may have missed or doubled a row that moved. Only a long count of an
+// index has it, and only until the cluster's upgrade from 0.1.0 has ended.
+var ErrInexact = errors.New("until the cluster's upgrade ends, so long a count may miss or double a row that moves")
 
 // Row is one result of a scan or a query.
 type Row struct {
@@ -33,7 +38,8 @@ type Page struct {
 	Lag      time.Duration
 	LagKnown bool
 
-	count uint64
+	count   uint64
+	inexact bool
 }
 
 func newPage(records [][]byte, versions []api.LSN, cursor string, lagMs *uint32, count uint64) Page {
@@ -105,14 +111,17 @@ func paged(first string, read func(cursor string) (Page, error)) iter.Seq2[Row, 
 }
 
 // counted adds up the counts of one page after another.
-func counted(cursor string, read func(cursor string) (Page, error)) (total uint64, _ error) {
+func counted(cursor string, read func(cursor string) (Page, error)) (total uint64, doubt error) {
 	for {
 		page, err := read(cursor)
 		if err != nil {
 			return 0, err
 		}
+		if page.inexact {
+			doubt = ErrInexact
+		}
 		if total, cursor = total+page.count, page.Cursor; cursor == "" {
-			return total, nil
+			return total, doubt
 		}
 	}
 }

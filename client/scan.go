@@ -78,6 +78,6 @@ func (x Index) scan(ctx context.Context, s Scan, cursor string, count bool) (_ P
 		return Page{}, err
 	}
 	page := newPage(reply.Records, reply.Versions, base64.RawURLEncoding.EncodeToString(reply.Cursor), reply.LagMs, reply.Count)
-	page.StoppedEarly = reply.StoppedEarly
+	page.StoppedEarly, page.inexact = reply.StoppedEarly, reply.Inexact
 	return page, nil
 }

@@ -25,7 +25,7 @@ its writes of a transaction while others keep theirs. This lists each such trans
 with its request id and its keys, and changes nothing.
 
 Run it soon. A shard remembers only about its last 100,000 transactions, and none from
-before it was made by a split or a merge.`,
+before it was made by a split or a merge. The list then says from when on it is complete.`,
 		Example: "  ledgerline partial-transactions --json",
 		Args:    cobra.NoArgs,
 	}
@@ -43,6 +43,8 @@ type partialTransactions struct {
 	Transactions []partialTransaction `json:"transactions"`
 	// Unknown counts those that one shard remembers, and another can no longer tell of.
 	Unknown int `json:"unknown"`
+	// CompleteSince is set if a transaction from before that time may be neither listed nor counted.
+	CompleteSince time.Time `json:"complete_since,omitzero"`
 }
 
 type partialTransaction struct {
@@ -72,14 +74,18 @@ func (r *remote) findPartial(ctx context.Context, withUnknown bool) (*partialTra
 			}
 		}
 	}
-	listed, unknown, err := trail.Compare(ctx, r.Trail, shards)
+	compared, err := trail.Compare(ctx, r.Trail, shards)
 	if err != nil {
 		return nil, err
 	}
+	listed, unknown := compared.Partial, compared.Untold
 	if withUnknown {
 		listed = append(listed, unknown...)
 	}
 	found := &partialTransactions{Transactions: []partialTransaction{}, Unknown: len(unknown)}
+	if compared.CompleteSinceMs != 0 {
+		found.CompleteSince = time.UnixMilli(compared.CompleteSinceMs).UTC()
+	}
 	for _, p := range listed {
 		found.Transactions = append(found.Transactions, describePartial(view, p))
 	}
@@ -118,6 +124,10 @@ func (p printer) partial(found *partialTransactions) {
 	}
 	if len(rows) > 1 {
 		p.grid(rows)
+	}
+	if !found.CompleteSince.IsZero() {
+		p.say("The list is complete only from %s on. The shards have forgotten some earlier transactions, which may be in part too.",
+			found.CompleteSince.Format(time.RFC3339))
 	}
 	if found.Unknown > 0 {
 		p.say("Of %s, one shard can no longer tell. `ledgerline partial-transactions --unknown` lists those too.",

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -142,7 +143,9 @@ func queryPage(q client.Query, read func(client.Query) (client.Page, error)) (cl
 }
 
 func (p printer) showCount(count uint64, err error) error {
-	if err != nil {
+	if errors.Is(err, client.ErrInexact) {
+		return p.show(map[string]any{"count": count, "inexact": true}, func() { p.say("%d (%v)", count, err) })
+	} else if err != nil {
 		return err
 	}
 	return p.show(map[string]uint64{"count": count}, func() { p.say("%d", count) })

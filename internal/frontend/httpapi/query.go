@@ -48,6 +48,7 @@ func (s server) query(c call, t target, b queryBody) {
 		c.answer(page{
 			records: reply.Records, versions: reply.Versions, cursor: reply.Cursor, stoppedEarly: reply.StoppedEarly,
 			count: reply.Count, showCount: req.Count, lag: reply.LagMs, showLag: true, previous: reply.PreviousCursor,
+			inexact: reply.Inexact,
 		}, nil)
 	})
 }

@@ -50,6 +50,7 @@ type page struct {
 	cursor       string
 	previous     string
 	stoppedEarly bool
+	inexact      bool
 	// The count is shown if it was asked for, and the lag if the page is of an index or a query.
 	count              uint64
 	lag                *uint32
@@ -84,6 +85,9 @@ func (p page) appendJSON(dst []byte) []byte {
 	}
 	if p.stoppedEarly {
 		dst = append(dst, `,"stopped_early":true`...)
+	}
+	if p.inexact {
+		dst = append(dst, `,"inexact":true`...)
 	}
 	if p.showCount {
 		dst = strconv.AppendUint(append(dst, `,"count":`...), p.count, 10)
@@ -120,7 +124,7 @@ func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
 	return page{
 		records: reply.GetRecords(), versions: reply.GetVersions(), cursor: base64.RawURLEncoding.EncodeToString(reply.GetCursor()),
 		count: reply.GetCount(), showCount: b.Count, lag: cmp.Or(reply, &api.ScanReply{}).LagMs, showLag: t.index != "",
-		stoppedEarly: reply.GetStoppedEarly(),
+		stoppedEarly: reply.GetStoppedEarly(), inexact: reply.GetInexact(),
 	}, err
 }
 

@@ -17,7 +17,7 @@ import (
 // its shard, or else by a census of its table (schema/census.go). journal/indexes/one-reading.md has the alternatives.
 //
 // A node of data format 4 cannot go on with a census. Until the format rises, one that does not end within its first call
-// is therefore dropped, and the index's pages are added up, as such a node does with every count.
+// is therefore dropped, and the index's pages are added up, as such a node does with every count. The replies say so.
 
 func countsAllPages(req *api.QueryRequest) bool { return req.Count && (req.Limit == 0 || req.Total) }
 
@@ -67,7 +67,8 @@ func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.Que
 			return counted, err
 		}
 	}
-	return &api.QueryReply{Count: page.Count, Cursor: page.Cursor, StoppedEarly: page.Cursor != "", LagMs: page.LagMs}, nil
+	goesOn := page.Cursor != ""
+	return &api.QueryReply{Count: page.Count, Cursor: page.Cursor, StoppedEarly: goesOn, Inexact: goesOn, LagMs: page.LagMs}, nil
 }
 
 func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
@@ -85,7 +86,7 @@ func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryRep
 	if err != nil {
 		return nil, err
 	}
-	return &api.QueryReply{Count: total, Cursor: string(cursor), StoppedEarly: len(cursor) > 0, LagMs: lag}, nil
+	return &api.QueryReply{Count: total, Cursor: string(cursor), StoppedEarly: len(cursor) > 0, Inexact: req.Index != "", LagMs: lag}, nil
 }
 
 // indexOf returns the index that a query names.
@@ -197,7 +198,7 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 	}
 	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
 		if version.Lacks(s.View().Format, version.Format5) {
-			s.page.Count, s.at.inTable = 0, nil
+			s.page.Count, s.at.inTable, s.page.Inexact = 0, nil, true
 		}
 		s.page.Cursor = s.at.encode(s.req)
 	}

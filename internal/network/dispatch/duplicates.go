@@ -106,16 +106,17 @@ func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
 
 // group sorts a reading's rows by value, with each record once.
 func (h *search) group(rows []scanRow) (values []*holders) {
+	met := map[string]bool{} // the records of the last value
 	if len(h.lone.rows) > 0 {
-		values = append(values, new(h.lone))
+		values, met[string(h.order.RecordKey(h.lone.rows[0]))] = append(values, new(h.lone)), true
 	}
 	for _, row := range rows {
 		if value := h.order.ValueOf(row.key); len(values) == 0 || !bytes.Equal(values[len(values)-1].value, value) {
 			values = append(values, &holders{value: value, shared: bytes.HasPrefix(h.decided, value)})
+			clear(met)
 		}
-		v := values[len(values)-1]
-		if len(v.rows) == 0 || !bytes.Equal(h.order.RecordKey(v.rows[0]), h.order.RecordKey(row.key)) {
-			v.rows = append(v.rows, row.key)
+		if v, key := values[len(values)-1], string(h.order.RecordKey(row.key)); !met[key] {
+			v.rows, met[key] = append(v.rows, row.key), true
 		}
 	}
 	return values

@@ -82,6 +82,7 @@ func (m *machine) inheritIfFinal() {
 		if f.Table.Version < oldest.Version {
 			oldest = f.Table
 		}
+		s.TrailLeftBehindMs = max(s.TrailLeftBehindMs, f.TrailUntilMs)
 	}
 	m.endCopies()
 	m.inheritEras(finals)

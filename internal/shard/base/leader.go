@@ -60,7 +60,6 @@ type leader struct {
 	filled func() []api.ReplicaID
 	// These say that a command is on its way through the log: a new crash vector, or the aging of results.
 	resuming, aging bool
-	agedAt          time.Duration
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early []*shard.Request
 
@@ -80,7 +79,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
 		machine: m, term: term, electedAt: term.Now(),
 		cachedRecords: newCachedRecords(m, m.options.CacheBytes), resultFinder: newResultFinder(m, term),
-		agedAt: term.Now(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
+		timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
 	l.reads = reads{cachedRecords: &l.cachedRecords, term: term, locks: &l.locks, send: l.replyOnceRevealed}

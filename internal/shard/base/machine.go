@@ -94,6 +94,7 @@ type machine struct {
 	tail *captured.Tail
 	// followed is nil unless an export reads the shard here.
 	followed *followed
+	minute   minuteUnderWay
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte

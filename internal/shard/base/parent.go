@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -123,6 +124,7 @@ func (p *parent) answerPull(req *shard.Request) {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
 				to.Final.CapturedApart = l.hasFormat5()
+				to.Final.TrailUntilMs = max(l.state.TrailLeftBehindMs, trail.Rows(trailPrefix).LastMs(l.space))
 			}
 			if req.Reserve(l.term.Rand(), min(pullCopies*e.pulled.SizeVT(), maxCharge)) {
 				req.Reply(&wire.Reply{Result: &wire.Reply_Pulled{Pulled: e.pulled}})

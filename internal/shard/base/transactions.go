@@ -186,6 +186,8 @@ func (l *leader) afterPrepared(req *shard.Request, then func()) {
 // readTrail answers with every transaction that any shard had shown before the request came.
 func (l *leader) readTrail(req *shard.Request, from uint64) {
 	l.afterPrepared(req, func() {
-		req.Reply(&wire.Reply{Result: &wire.Reply_Trail{Trail: trail.Rows(trailPrefix).Read(l.space, from)}})
+		page := trail.Rows(trailPrefix).Read(l.space, from)
+		page.LeftBehindMs = l.state.TrailLeftBehindMs
+		req.Reply(&wire.Reply{Result: &wire.Reply_Trail{Trail: page}})
 	})
 }

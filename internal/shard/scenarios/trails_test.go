@@ -11,17 +11,17 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// partial compares the trails of some records' shards.
-func (s *scenario) partial(ids ...string) []*trail.Partial {
+// compareTrails takes those of some records' shards.
+func (s *scenario) compareTrails(ids ...string) trail.Findings {
 	var shards []api.ShardID
 	for _, id := range ids {
 		shards = append(shards, s.home(id).ID)
 	}
-	found, untold, err := trail.Compare(s.t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+	found, err := trail.Compare(s.t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
 		at := s.home(ids[slices.Index(shards, req.Shard)])
 		return s.submit(at, &wire.Request{Op: &wire.Request_Trail{Trail: req}}).succeeds().reply.GetTrail(), nil
 	}, shards)
-	s.expect(err == nil && len(untold) == 0, "the comparison leaves %v untold, and ends with %v", untold, err)
+	s.expect(err == nil && len(found.Untold) == 0, "the comparison leaves %v untold, and ends with %v", found.Untold, err)
 	return found
 }
 
@@ -34,13 +34,23 @@ func TestTheTransactionsThatALossLeavesInPartAreNamed(t *testing.T) {
 	s.transact("bob", 3, addOne("ann"), addOne("bob")).succeeds()
 	s.transact("ann", 4, addOne("ann"), checkAbsent(s.neighbours("bob", 1)[0])).succeeds()
 	s.Run(time.Second)
-	s.expect(len(s.partial("ann", "bob")) == 0, "a transaction is in part before any loss")
+	s.expect(len(s.compareTrails("ann", "bob").Partial) == 0, "a transaction is in part before any loss")
 
 	restore()
 	s.transact("ann", 5, addOne("ann"), addOne("bob")).succeeds()
-	found := s.partial("ann", "bob")
+	found := s.compareTrails("ann", "bob").Partial
 	s.expect(len(found) == 2, "these are in part: %v", found)
 	for _, p := range found {
 		s.expect(slices.Equal(p.Lost, []api.ShardID{s.home("bob").ID}) && len(p.Writes) == 2, "it names %+v", p)
 	}
+}
+
+func TestAComparisonOfTrailsSaysThatReshardingHasEndedSome(t *testing.T) {
+	s := begin(t)
+	s.split("bob").completes()
+	s.transact("ann", 1, addOne("ann"), addOne("bob")).succeeds()
+	s.expect(s.compareTrails("ann", "bob").CompleteSinceMs == 0, "a split before any transaction makes the list incomplete")
+	s.mergeAll().completes()
+	s.split("ann").completes()
+	s.expect(s.compareTrails("ann").CompleteSinceMs > 0, "the list passes for complete")
 }

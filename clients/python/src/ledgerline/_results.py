@@ -38,6 +38,8 @@ class Page:
     """How many rows the page has, if it was asked to count them instead."""
     previous_cursor: str | None = None
     """As the cursor of the same query, this gives the page before. None on the first page, and in a scan."""
+    inexact: bool = False
+    """The pages of this count may miss or double a row that moves. That is so only during an upgrade."""
 
 
 @dataclass(frozen=True)
@@ -75,4 +77,5 @@ def row_of(reply: Mapping[str, Any]) -> Row:
 def page_of(reply: Mapping[str, Any]) -> Page:
     rows = [row_of(row) for row in reply["rows"]]
     stopped_early, previous = reply.get("stopped_early", False), reply.get("previous_cursor")
-    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, reply.get("count"), previous)
+    count, inexact = reply.get("count"), reply.get("inexact", False)
+    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, count, previous, inexact)

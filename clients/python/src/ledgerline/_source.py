@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import time
+import warnings
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
@@ -122,6 +123,8 @@ class SourceCalls:
         while True:
             page = yield from self._any_page(match, options)
             total, options["cursor"] = total + (page.count or 0), page.cursor
+            if page.inexact:
+                warnings.warn("until the upgrade ends, this count may miss or double a row that moves", stacklevel=1)
             if not page.cursor:
                 return total
 

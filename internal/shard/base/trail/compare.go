@@ -31,17 +31,26 @@ type comparison struct {
 	next map[api.ShardID]uint64
 	// wholeSince is the time after which no entry of a shard has been trimmed unread.
 	wholeSince map[api.ShardID]int64
+	// completeSince is the time after which that holds for all of them, and none has been left behind in a parent either.
+	completeSince int64
 }
 
-// Compare reads the trails of all base shards, which may go on committing. It returns, oldest first, the transactions
-// that are in part, and those of which that can no longer be told. It stops at the first failure.
-func Compare(ctx context.Context, read Reader, shards []api.ShardID) (partial, untold []*Partial, _ error) {
-	c := comparison{read, map[attempt]*Partial{}, map[api.ShardID]uint64{}, map[api.ShardID]int64{}}
+// Findings are what a comparison shows.
+type Findings struct {
+	// Partial has the transactions that are in part, and Untold those of which that can no longer be told, oldest first.
+	Partial, Untold []*Partial
+	// CompleteSinceMs is 0 if no trail has lost an entry. Otherwise a transaction from before it may be in neither list.
+	CompleteSinceMs int64
+}
+
+// Compare reads the trails of all base shards, which may go on committing. It stops at the first failure.
+func Compare(ctx context.Context, read Reader, shards []api.ShardID) (found Findings, _ error) {
+	c := comparison{read, map[attempt]*Partial{}, map[api.ShardID]uint64{}, map[api.ShardID]int64{}, 0}
 	// What one shard showed in the first round had been prepared at all the others, so they show it in the second.
 	for _, first := range []bool{true, false} {
 		for _, shard := range shards {
 			if err := c.follow(ctx, shard, first); err != nil {
-				return nil, nil, fmt.Errorf("shard %d: %w", shard, err)
+				return Findings{}, fmt.Errorf("shard %d: %w", shard, err)
 			}
 		}
 	}
@@ -53,14 +62,15 @@ func Compare(ctx context.Context, read Reader, shards []api.ShardID) (partial, u
 			}
 		}
 		if len(p.Lost) > 0 {
-			partial = append(partial, p)
+			found.Partial = append(found.Partial, p)
 		} else {
-			untold = append(untold, p)
+			found.Untold = append(found.Untold, p)
 		}
 	}
-	slices.SortFunc(partial, byAge)
-	slices.SortFunc(untold, byAge)
-	return partial, untold, nil
+	slices.SortFunc(found.Partial, byAge)
+	slices.SortFunc(found.Untold, byAge)
+	found.CompleteSinceMs = c.completeSince
+	return found, nil
 }
 
 func byAge(a, b *Partial) int {
@@ -76,6 +86,9 @@ func (c *comparison) follow(ctx context.Context, shard api.ShardID, takesNew boo
 		}
 		if page.Trimmed && len(page.Entries) > 0 {
 			c.wholeSince[shard] = page.Entries[0].TimeMs + slackMs
+		}
+		if c.completeSince = max(c.completeSince, c.wholeSince[shard]); page.LeftBehindMs != 0 {
+			c.completeSince = max(c.completeSince, page.LeftBehindMs+slackMs)
 		}
 		for _, entry := range page.Entries {
 			c.note(shard, entry, takesNew)

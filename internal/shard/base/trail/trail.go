@@ -75,3 +75,13 @@ func (r Rows) Read(space kv.Reader, from uint64) *api.TrailReply {
 	})
 	return page
 }
+
+// LastMs returns the time of a trail's last entry, or 0 if it has none.
+func (r Rows) LastMs(space kv.Reader) int64 {
+	var last api.TrailEntry
+	space.Scan(r.key(0), []byte{byte(r) + 1}, true, func(_, value []byte) bool {
+		wire.MustDecode(&last, slices.Clone(value))
+		return false
+	})
+	return last.TimeMs
+}

@@ -47,11 +47,11 @@ func TestExactlyTheLostTransactionsAreFound(t *testing.T) {
 		if first := Rows('y').Read(spaces[1], 0); ends[1]-first.Next > keptBytes+trimBytes {
 			t.Errorf("a trail has over %d bytes", ends[1]-first.Next)
 		}
-		partial, _, err := Compare(t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+		compared, err := Compare(t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
 			commit(0)
 			return Rows('y').Read(spaces[req.Shard], req.From), nil
 		}, shards)
-		for _, p := range partial {
+		for _, p := range compared.Partial {
 			found = append(found, p.Sequence)
 		}
 		if err != nil || !slices.Equal(found, lost) {
@@ -74,13 +74,17 @@ func TestALostTransactionIsNamedHoweverManyFollowIt(t *testing.T) {
 		}
 	}
 	named := func() bool {
-		partial, untold, err := Compare(t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+		found, err := Compare(t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
 			return Rows('y').Read(spaces[req.Shard], req.From), nil
 		}, shards)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return slices.ContainsFunc(slices.Concat(partial, untold), func(p *Partial) bool { return p.Sequence == 1 })
+		listed := slices.ContainsFunc(slices.Concat(found.Partial, found.Untold), func(p *Partial) bool { return p.Sequence == 1 })
+		if admits := found.CompleteSinceMs > 1000; admits == listed {
+			t.Errorf("the list is said to be complete since %d, and has the transaction: %t", found.CompleteSinceMs, listed)
+		}
+		return listed
 	}
 	if commit(2); !named() {
 		t.Fatal("the transaction is not named even at once")

@@ -48,43 +48,12 @@ type resharding struct {
 	holdingCutovers bool
 	// No pull is sent before then.
 	pullsHeldUntil time.Duration
-	// enlarged says that pulls have their real size for now.
-	enlarged bool
+	// watch is nil until the cluster is first to settle.
+	watch *copyWatch
 }
 
-const (
-	// tinyPulls is so few rows that a thousand take a minute of round trips.
-	tinyPulls = 2
-	// Small pulls are a fault, and end once the cluster has had so long to settle. After a long outage a parent has
-	// some 20,000 rows of results and changes, which would take them minutes.
-	smallPullsLast = settleTimeout / 3
-)
-
-// rowsPerPull returns 0 for the real size.
-func (r *resharding) rowsPerPull() int {
-	if r.enlarged {
-		return 0
-	}
-	return r.pullRows
-}
-
-func (w *world) enlargePulls() { w.sizePulls(true) }
-func (w *world) restorePulls() { w.sizePulls(false) }
-
-func (w *world) sizePulls(enlarged bool) {
-	r := w.resharding
-	if r == nil || r.enlarged == enlarged {
-		return
-	}
-	r.enlarged = enlarged
-	for _, p := range w.processes() {
-		for _, replica := range p.replicas {
-			if replica.kind == api.Shard_BASE {
-				replica.Machine.(interface{ SetPullRows(int) }).SetPullRows(r.rowsPerPull())
-			}
-		}
-	}
-}
+// tinyPulls is so few rows that a thousand take a minute of round trips.
+const tinyPulls = 2
 
 // souvenir is a write that was acknowledged by a shard.
 type souvenir struct {

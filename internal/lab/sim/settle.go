@@ -14,10 +14,15 @@ const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
-	defer w.restorePulls()
+	copies := w.watchCopies()
+	if w.resharding != nil {
+		w.resharding.watch = copies
+	}
+	// While clients write, a single look may meet the mark of a write under way, and each step brings shards that have no leader yet.
+	var onlyCopyingAt time.Duration
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
-		problem := w.problem(reports)
+		problem := w.problem(reports, func(*api.Table) bool { return false })
 		if problem == "" {
 			return true
 		}
@@ -33,12 +38,15 @@ func (w *world) settle(when string) bool {
 			w.mendDuplicates()
 			w.settleDisputes(reports)
 		}
-		if w.now > deadline-settleTimeout+smallPullsLast {
-			w.enlargePulls()
+		unexcused := w.problem(reports, copies.excuses)
+		if unexcused == "" {
+			onlyCopyingAt = w.now
+		} else if onlyCopyingAt > deadline {
+			problem = unexcused
 		}
-		if w.now > deadline {
+		if w.now > max(deadline, onlyCopyingAt+copyGrace) {
 			w.tellReplicas(reports)
-			w.fail("the cluster does not settle %s: %s", when, problem)
+			w.fail("the cluster does not settle %s: %s%s", when, problem, copies.stalls())
 		}
 	}
 	return false
@@ -81,8 +89,8 @@ func (w *world) reports() (all []*wire.Report) {
 	return all
 }
 
-// problem names one thing that is amiss, if there is any.
-func (w *world) problem(reports []*wire.Report) string {
+// problem names one thing that is amiss, if there is any, other than the resharding of a table that is excused.
+func (w *world) problem(reports []*wire.Report, excused func(*api.Table) bool) string {
 	if w.now < w.stalledUntil {
 		return "links are still stalled"
 	}
@@ -107,7 +115,7 @@ func (w *world) problem(reports []*wire.Report) string {
 		if t.Dropping {
 			return fmt.Sprintf("table %s is being dropped", t.Name)
 		}
-		if problem := w.reshardProblem(t); problem != "" {
+		if problem := w.reshardProblem(t); problem != "" && !excused(t) {
 			return problem
 		}
 		for _, x := range t.Indexes {

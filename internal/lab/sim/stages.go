@@ -87,6 +87,9 @@ func (w *watched) noteParent(table *api.Table) {
 // noteFill is called as the first replica of a child logs a pull. Once it serves, it is held to all that its parents have promised.
 func (w *watched) noteFill(answer *wire.Pulled) {
 	t, view := w.truth, w.process.view
+	if r := w.process.resharding; r != nil && r.watch != nil {
+		r.watch.notePull(w.id, answer.To)
+	}
 	if answer.To == nil {
 		t.finals = nil
 	} else if answer.To.Final != nil {

@@ -111,7 +111,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
 		if r := p.resharding; r != nil {
-			options.PullRows, options.MinDirtyCommits = r.rowsPerPull(), r.dirtyCommits
+			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
 		}
 		w.Machine = base.Open(id, space, state, options)
 	case api.Shard_INDEX:

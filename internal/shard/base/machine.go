@@ -155,9 +155,6 @@ func (m *machine) dropScratch() {
 // Rows makes a base shard a shard.Counted.
 func (m *machine) Rows() uint64 { return m.state.Rows }
 
-// SetPullRows changes Options.PullRows, so that a simulation can end small pulls as it ends its other faults.
-func (m *machine) SetPullRows(rows int) { m.options.PullRows = cmp.Or(rows, defaultPullRows) }
-
 // Table returns the definition that the shard has logged, or nil.
 func (m *machine) Table() *api.Table { return m.table }
 

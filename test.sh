@@ -55,11 +55,12 @@ check_planted() {
 }
 
 # A simulation that has gone blunt passes too. So schedules alone must catch a planted bug for each promise, and for paging, retries, leases,
-# old disks, feeds and expiry. Each of these shows within a few seeds, however a change shifts those.
+# old disks, feeds, expiry and stuck copies. Each of these shows within a few seeds, however a change shifts those.
 check_canaries() {
   local IFS='|' bugs=(
     stale-cached-record follower-denies-owner ignore-tokens skip-read-check query-ignores-spread path-not-followed
     local-entry-not-moved retry-applies-twice close-not-hidden no-restart-rule feed-tail-has-a-gap expiry-not-inherited
+    pull-cursor-cut-short
   ) bug
   for bug in "${bugs[@]}"; do ls "internal/lab/sim/testdata/planted/$bug.txt" >/dev/null; done
   go test ./internal/lab/sim -timeout 0 -v -run "TestPlantedBugs/^(${bugs[*]})\$" -planted -by-schedules -hunt-schedules 400 | grep -v '^=== '

@@ -48,4 +48,4 @@ With that, the seed passes at dd52f38e. Its trace is the same until the pulls gr
 The 231 resharding schedules among seeds 1 to 700 pass on today's code.
 
 **The cost.** No schedule now demands that a copy in small pulls ends if it takes over 15 s after the healing.
-`TestAChildOutrunsItsParentsWrites` demands that of pulls of four rows.
+`TestAChildOutrunsItsParentsWrites` demands that of pulls of four rows. That cost was too high, and [the rule has been replaced](../testing/slow-copies.md).

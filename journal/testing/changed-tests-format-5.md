@@ -79,7 +79,7 @@ and ran `TestSchedules` with `-first 1 -stride 11 -schedules 12 -failures 99`:
 | Sound | Without `enlargePulls` | 0 of 12 |
 
 The old `settle` was not run, but it never enlarged a pull and its time was bounded. The scenario `TestAChildOutrunsItsParentsWrites` does fail with
-this bug. So the gap is a stall that needs a fault. The remedy, not yet tried, is to enlarge pulls only while every copy's cursor advances.
+this bug. So the gap is a stall that needs a fault. [It has since been closed](slow-copies.md).
 For all other problems the single deadline is as strict as before, or stricter.
 
 **The scenarios' `pages` no longer fails at once on `unavailable` or `overloaded`.** It hands every refusal to the reader, as the product does,

@@ -14,7 +14,7 @@ We tried to undo each weakening, without making CI flaky or much longer. [Someon
 | F5 | A `--follow` that never cuts would pass. | **Undone.** Every outside run ends with `--follow` on the healed cluster, which must make a newer cut within a minute. |
 | F6 | No real failover had default admission. | **Partly undone.** `TestAFailoverWithDefaultAdmissionAtWorstShedsWrites` allows only `overloaded`, which must leave no record. It shed none of 2,228 writes. To demand none would fail on a starved machine, so only the simulation does. The same goes for splits. |
 | F7 | Fewer packages run at once, and some without the race detector. | **Stays.** More at once would starve the clusters. The scenarios passed once under the detector, but take 14 minutes of CPU there, against under one, and each is a single goroutine. |
-| F8 | `settle` extended its deadline. | **Partly undone:** larger pulls now rescue a copy that is stuck. It has one deadline, and [small pulls end instead](../bugs/bug-two-last-seeds.md#why-the-merges-of-6101107-took-over-175-s). |
+| F8 | `settle` extended its deadline. | **Replaced.** Pulls stay small, and [each copy earns only its own time](slow-copies.md). |
 | F9 | A standoff was excused if most disks may be old. | **Undone.** None may be current. Both stories passed 120 seeds, in which the operator acted once. |
 | F10 | Tests demand waits that they once forbade. | **Stays.** Each wait guards data. Tests of brief stops keep `--long-absence 1h`, since a starved restart is not brief. Schedules keep the default. |
 | F11 | Stalls lost their tests, and an expected failure hung on seeds. | That expected failure is **gone.** Stalls after uneven restores still lack some tests. |

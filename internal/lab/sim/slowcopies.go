@@ -15,10 +15,11 @@ import (
 // one could pass the very place where a copy is stuck.
 
 const (
-	// A pull that takes a scan further than it has ever been earns it so much time. A round takes under a third of that.
-	timePerPull = 250 * time.Millisecond
-	// A scan can save up no more than this. A step has as long to begin, and to end after its last scan.
+	// Each scan must get further than it has ever been at least so often. A lane that has clients gives all its copies
+	// an eighth of the time. A step has as long to begin, and to end after its last scan.
 	copyGrace = 5 * time.Second
+	// Unless pulls are tiny, the scans together must bring so many full ones a second.
+	leastPace = 4
 	// A scan that has had so long must also gain on its parent's writes.
 	mustGainAfter = 3 * settleTimeout
 	// A catalog that began steps without end would earn time for ever.
@@ -34,15 +35,19 @@ type copyWatch struct {
 	scans map[[2]api.ShardID]*copyScan // by child and parent
 	// begunAgain holds the children that have thrown a copy away.
 	begunAgain map[api.ShardID]bool
-	// steppedAt is when each table last had a step that kept its pace.
+	// The scans have brought so many rows since pacedAt. slow says that they have once brought too few.
+	rows    int
+	pacedAt time.Duration
+	slow    bool
+	// steppedAt is when each table last had a step that advanced.
 	steppedAt map[api.TableID]time.Duration
 }
 
 // copyScan is one child's way through the rows of one parent.
 type copyScan struct {
-	furthest              []byte
-	ended                 bool
-	advancedAt, paidUntil time.Duration
+	furthest   []byte
+	ended      bool
+	advancedAt time.Duration
 	// The parent had rowsAhead rows from the cursor on at countedAt.
 	rowsAhead int
 	countedAt time.Duration
@@ -51,7 +56,7 @@ type copyScan struct {
 
 func (w *world) watchCopies() *copyWatch {
 	return &copyWatch{
-		world: w, began: w.now,
+		world: w, began: w.now, pacedAt: w.now,
 		scans: map[[2]api.ShardID]*copyScan{}, begunAgain: map[api.ShardID]bool{}, steppedAt: map[api.TableID]time.Duration{},
 	}
 }
@@ -59,12 +64,13 @@ func (w *world) watchCopies() *copyWatch {
 func (c *copyWatch) scan(child, parent api.ShardID) *copyScan {
 	key := [2]api.ShardID{child, parent}
 	if c.scans[key] == nil {
-		c.scans[key] = &copyScan{advancedAt: c.now, paidUntil: c.now + copyGrace}
+		c.scans[key] = &copyScan{advancedAt: c.now}
 	}
 	return c.scans[key]
 }
 
-func (c *copyWatch) notePull(child api.ShardID, to *wire.Copy) {
+func (c *copyWatch) notePull(child api.ShardID, pulled *wire.Pulled) {
+	to := pulled.To
 	if to == nil {
 		c.begunAgain[child] = true
 		return
@@ -74,7 +80,7 @@ func (c *copyWatch) notePull(child api.ShardID, to *wire.Copy) {
 		return
 	}
 	s.furthest, s.ended = bytes.Clone(to.Cursor), to.Scanned
-	s.advancedAt, s.paidUntil = c.now, min(s.paidUntil+timePerPull, c.now+copyGrace)
+	s.advancedAt, c.rows = c.now, c.rows+len(pulled.Scanned)
 	if !s.ended && c.now > max(c.began+mustGainAfter, s.countedAt+settleTimeout) {
 		ahead := c.rowsFrom(to.Parent, s.furthest)
 		s.outrun = s.outrun || s.countedAt != 0 && ahead >= s.rowsAhead
@@ -94,13 +100,22 @@ func (w *world) rowsFrom(shard api.ShardID, cursor []byte) (rows int) {
 
 // excuses reports whether a table is being resharded, and has earned more time for that.
 func (c *copyWatch) excuses(t *api.Table) bool {
-	if c.resharding == nil || c.resharding.pullRows == 0 || c.now > c.began+longestResharding || c.stall(t) != "" {
+	if c.resharding == nil || c.resharding.pullRows == 0 || !c.keepsPace() || c.now > c.began+longestResharding || c.stall(t) != "" {
 		return false
 	}
 	if len(t.Steps) > 0 {
 		c.steppedAt[t.Id] = c.now
 	}
 	return c.now < c.steppedAt[t.Id]+copyGrace
+}
+
+// keepsPace judges the scans together, once in each settleTimeout.
+func (c *copyWatch) keepsPace() bool {
+	if rows := c.resharding.pullRows; rows != tinyPulls && c.now > c.pacedAt+settleTimeout {
+		c.slow = c.slow || c.rows < leastPace*rows*int(settleTimeout/time.Second)
+		c.rows, c.pacedAt = 0, c.now
+	}
+	return !c.slow
 }
 
 // stall names a copy of a table that has earned no more time, if there is any.
@@ -114,8 +129,8 @@ func (c *copyWatch) stall(t *api.Table) string {
 				case c.begunAgain[child]:
 					return fmt.Sprintf("shard %d has begun its copy again", child)
 				case s.ended:
-				case c.now > s.paidUntil:
-					return fmt.Sprintf("shard %d does not keep its pace in copying shard %d", child, parent)
+				case c.now > s.advancedAt+copyGrace:
+					return fmt.Sprintf("shard %d gets no further in copying shard %d", child, parent)
 				case s.outrun:
 					return fmt.Sprintf("shard %d does not gain on the writes of shard %d", child, parent)
 				}
@@ -130,6 +145,9 @@ func (c *copyWatch) stall(t *api.Table) string {
 
 // stalls tells of every table's, for the end of a message.
 func (c *copyWatch) stalls() (all string) {
+	if c.slow {
+		all = "; the copies do not keep their pace"
+	}
 	for _, t := range c.view.Tables() {
 		if stall := c.stall(t); stall != "" {
 			all += "; " + stall

@@ -88,7 +88,7 @@ func (w *watched) noteParent(table *api.Table) {
 func (w *watched) noteFill(answer *wire.Pulled) {
 	t, view := w.truth, w.process.view
 	if r := w.process.resharding; r != nil && r.watch != nil {
-		r.watch.notePull(w.id, answer.To)
+		r.watch.notePull(w.id, answer)
 	}
 	if answer.To == nil {
 		t.finals = nil

@@ -83,7 +83,7 @@ func (r *run) stage() error {
 func (r *run) shape() cluster.Config {
 	config := cluster.Config{
 		Program: r.program, Dir: r.dir, Port: r.port, Size: cmp.Or(r.nodes, 3+int(r.seed%3)), Log: &r.log,
-		Faults: r.faults, Probe: r.probe,
+		Faults: r.faults, Probe: r.probe, Scan: r.scan,
 	}
 	if r.seed%2 == 1 {
 		config.Flags = []string{"--away-after=10s", "--split-load=40", "--split-after=3s", "--merge-after=5s"}
@@ -97,6 +97,16 @@ func (r *run) probe(ctx context.Context) (err error) {
 		err = errors.Join(err, t.Probe(ctx))
 	}
 	return err
+}
+
+func (r *run) scan(ctx context.Context, table string) error {
+	for _, t := range append(slices.Clone(r.tables), r.sleepy) {
+		if t.Name == table {
+			_, err := t.Rows(ctx)
+			return err
+		}
+	}
+	return errors.New("the users have no such table")
 }
 
 func (r *run) exercise(ctx context.Context) error {

@@ -522,3 +522,21 @@ func TestALastCopyThatHasLoggedItsOwnRemovalServes(t *testing.T) {
 		w.settle("after the give-up")
 	}
 }
+
+// The catalog's new leader has never heard from the old one, which is cut off for only three seconds.
+func TestAShardThatWasMadeDuringAShortCutOutlivesALostDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		w.rest()
+		former := w.homes[w.status().Shards[0].Leader]
+		mend := w.cutOffTogether([]*machine{former})
+		w.sleep(time.Second)
+		w.changeCatalog(creationOfSpare(1))
+		switchOff(w.othersThan(former)[seed%2])
+		mend()
+		if !w.leadsAndAnswers(w.view.TableNamed("spare").Ranges[0].Shard, w.machines...) {
+			w.fail("the new shard waits for the lost disk")
+		}
+	}
+}

@@ -118,12 +118,33 @@ func TestAShardIsFoundedWithALongAbsentNodeDemoted(t *testing.T) {
 
 func TestAShardIsFoundedWithANodeDemotedThatTheTermHasNeverHeard(t *testing.T) {
 	w := newWorld(t, 3)
+	w.tamper = func(s *api.Shard, r *wire.Report) { // No shard tells of the node.
+		if s.Id == api.CatalogShard {
+			*r = wire.Report{Shard: s.Id}
+		}
+	}
 	w.nodes[2].stop()
 	w.run(shard.DefaultAbsentAfter)
 	w.failOver()
 	w.do(w.createTable("orders", 1))
 	if s := w.view().Shard(w.view().TableNamed("orders").Ranges[0].Shard); s.AbsentFounder != member(s, 3).Replica {
 		t.Errorf("the table has the shard %v", s)
+	}
+}
+
+// The node's other shards keep its vote, as they do during a planned stop, or in the first seconds of any other.
+func TestAShardIsFoundedWithAVoterThatItsOtherShardsStillCount(t *testing.T) {
+	for _, failsOver := range []bool{false, true} {
+		w := worldWithOrders(t, 3)
+		w.tamper = func(_ *api.Shard, r *wire.Report) { r.Demoted = 0 }
+		w.nodes[2].stop()
+		if w.run(shard.DefaultAbsentAfter + time.Second); failsOver {
+			w.failOver()
+		}
+		w.do(w.createTable("late", 1))
+		if s := w.view().Shard(w.view().TableNamed("late").Ranges[0].Shard); s.AbsentFounder != 0 {
+			t.Errorf("with a failover: %v, the table has the shard %v", failsOver, s)
+		}
 	}
 }
 

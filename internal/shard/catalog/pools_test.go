@@ -81,7 +81,7 @@ func TestAnIndexIsFoundedWithoutAnAbsentIndexNode(t *testing.T) {
 	w.machine.options.AbsentAfter = time.Second
 	absent := w.nodes[5]
 	absent.stop()
-	w.until("its absence", func() bool { return w.leader.(*leader).absent(absent.node.Id) })
+	w.until("its absence", func() bool { return !w.leader.(*leader).roll.heard.up(absent.node.Id) })
 	w.do(w.createIndex(false))
 	w.until("the index's shards", func() bool { return len(w.named().Ranges) > 0 })
 	for _, r := range w.named().Ranges {

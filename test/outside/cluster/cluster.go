@@ -29,6 +29,8 @@ type Config struct {
 	Faults  []string // The names of the faults to draw from, or nil for all.
 	// Probe keeps asking every shard that users need, until all have answered or the context ends.
 	Probe func(context.Context) error
+	// Scan keeps asking every shard of one of the users' tables likewise. It fails for any other table.
+	Scan func(ctx context.Context, table string) error
 }
 
 // Cluster is a set of nodes. One goroutine starts and stops them, while any may run commands.

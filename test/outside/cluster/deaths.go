@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -46,14 +47,18 @@ func deathInAPlannedReboot(nodes []*Node, away time.Duration) {
 // The shards that have both must wait for the dead one.
 func deathInAnOutage(nodes []*Node, away time.Duration) {
 	c := nodes[0].cluster
-	isPromised := c.putFirstOneOutsideTheCatalog(nodes)
+	isPromised := c.putFirstOneOutsideTheCatalog(nodes) && c.putPartnerSecond(nodes)
 	demoted, dead := nodes[:1], nodes[1:2]
 	if away%(2*time.Millisecond) == 0 {
 		demoted, dead = dead, demoted
 	}
-	before, _ := c.status() // A shard that is made later may begin with the dead node demoted instead.
 	powerOff(demoted)
 	time.Sleep(16 * time.Second)
+	// A shard that is made after the second death has no write of the dead node's, and rightly serves.
+	before, err := c.status()
+	if err != nil {
+		c.Log.Breachf("waits", "beside one dead node: %v", err)
+	}
 	c.Log.Eventf("%v dies, and %v returns", dead, demoted)
 	powerOff(dead)
 	startAfter(demoted, away)
@@ -72,9 +77,13 @@ func darkMachine(nodes []*Node, away time.Duration) {
 	c := nodes[0].cluster
 	isPromised := c.putFirstOneOutsideTheCatalog(nodes)
 	powerOff(nodes)
+	cutAt := history.Now()
 	startAfter(nodes[1:], away)
 	if isPromised {
 		c.demandWait(nodes[0], func(status, shard) bool { return true })
+		if call := c.Log.AnsweredSince(cutAt); call != nil {
+			c.Log.Breachf("waits", "the call of %s at %d has succeeded without %v", call.Table, call.Sent, nodes[0])
+		}
 	}
 	startAfter(nodes[:1], 5*time.Second+away)
 }
@@ -97,14 +106,20 @@ type status struct {
 		ID   int
 		Name string
 	}
+	Tables          []listedTable
 	Shards          []shard
 	Notes, Problems []string
 }
 
+type listedTable struct {
+	Name   string
+	Shards int
+}
+
 type shard struct {
-	ID, Leader int
-	Kind       string
-	Nodes      []int
+	ID, Leader  int
+	Kind, Table string
+	Nodes       []int
 }
 
 func (c *Cluster) status() (s status, _ error) {
@@ -140,8 +155,21 @@ func (c *Cluster) putFirstOneOutsideTheCatalog(nodes []*Node) bool {
 	return false
 }
 
+// putPartnerSecond reports whether there is a node that shares a shard with the first.
+func (c *Cluster) putPartnerSecond(nodes []*Node) bool {
+	s, err := c.status()
+	for i, n := range nodes[1:] {
+		if slices.ContainsFunc(s.Shards, func(sh shard) bool { return s.isOn(sh, nodes[0]) && s.isOn(sh, n) }) {
+			nodes[1], nodes[i+1] = n, nodes[1]
+			return true
+		}
+	}
+	c.Log.Eventf("no node is known to share a shard with %v: %v", nodes[0], err)
+	return false
+}
+
 // demandWait records a breach unless status comes to offer the give-up of a dead node, with no leader for any shard
-// that must wait for it, and still says the same some seconds later.
+// that must wait for it, and still says the same some seconds later. Nor may a client be able to scan their tables.
 func (c *Cluster) demandWait(dead *Node, mustWait func(status, shard) bool) {
 	check := func() error {
 		s, err := c.status()
@@ -160,4 +188,39 @@ func (c *Cluster) demandWait(dead *Node, mustWait func(status, shard) bool) {
 	if err := check(); err != nil {
 		c.Log.Breachf("waits", "%v", err)
 	}
+	c.demandNoScans(dead, mustWait)
+}
+
+// demandNoScans leaves out a table that is being resharded, since a scan may not need the shard that waits.
+func (c *Cluster) demandNoScans(dead *Node, mustWait func(status, shard) bool) {
+	s, _ := c.status()
+	tables := map[string]bool{}
+	for _, sh := range s.Shards {
+		if sh.Kind == "base" && mustWait(s, sh) && !s.isResharded(sh.Table) {
+			tables[sh.Table] = true
+		}
+	}
+	c.Log.Eventf("%d tables must not be scanned without %v", len(tables), dead)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	var scans sync.WaitGroup
+	for table := range tables {
+		scans.Go(func() {
+			if c.Scan(ctx, table) == nil {
+				c.Log.Breachf("waits", "all of %s was scanned without %v", table, dead)
+			}
+		})
+	}
+	scans.Wait()
+}
+
+// isResharded reports whether a table has shards besides those that serve its keys.
+func (s status) isResharded(table string) bool {
+	count := 0
+	for _, sh := range s.Shards {
+		if sh.Kind == "base" && sh.Table == table {
+			count++
+		}
+	}
+	return !slices.Contains(s.Tables, listedTable{table, count})
 }

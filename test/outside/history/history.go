@@ -221,6 +221,18 @@ func (l *Log) Add(c Call) {
 	}
 }
 
+// AnsweredSince returns a write or a get that was sent after a time and has succeeded, or nil.
+func (l *Log) AnsweredSince(since Time) *Call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.calls {
+		if c.Sent > since && (c.Write != nil && c.Write.Outcome == OK || c.Read != nil && c.Read.Kind == Get) {
+			return &c
+		}
+	}
+	return nil
+}
+
 // Losses is the calls of a history that are losses.
 type Losses []Call
 

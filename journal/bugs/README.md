@@ -432,3 +432,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)
 - [A restore of two dropped tables lacked the last writes of the second](bug-restore-of-two-dropped-tables.md)
 - [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)
+- [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)

@@ -16,7 +16,7 @@
 
 In the plan `old-disk-alone`, n1 was cut off for three seconds. Meanwhile n2 and n3 made eleven shards. 0.6 s later n2 was
 killed, and n3's disk was emptied. With all three running again, those shards waited for n3's old disk, so n3 could not join.
-`status` offered a give-up that risks nothing. No answer was wrong. We do not know whether 0.1.0 does the same.
+`status` offered a give-up that risks nothing. No answer was wrong. It was [traced and fixed later](../bugs/bug-new-shard-demotes-too-soon.md).
 
 ## Testers who wrote none of the code
 

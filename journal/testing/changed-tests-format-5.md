@@ -25,6 +25,7 @@ The other seven failed their tests with another message than they expected, whic
   So only that test and `demotion.pml` cover a tie-break that 0.1.0 granted before the upgrade.
 - **S3 and S4 of test/outside take the word of `status`** that shards wait. S3 passes if no shard has both nodes. After a breach it left out shards that
   were made during the fault. That is sound, since those may begin with the other node demoted. Their answers are still judged by every other rule.
+  Both have [since been made stricter](../bugs/bug-new-shard-demotes-too-soon.md), and held at seed 10.
 - **An old client's export after a merge is now refused,** where `checkTheOldCommand` demanded all rows. It is demanded after a split, and the changelog has the step.
 
 ## Rightly changed with an intended rule

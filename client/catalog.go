@@ -43,6 +43,8 @@ func (c *Client) readCatalog(ctx context.Context, _ *topology.View) (view *topol
 	return view, err
 }
 
+var errOtherCluster error = api.Errorf(api.Error_UNAVAILABLE, "the node belongs to another cluster than the one that this client dialled")
+
 // nodeCopyTimeout is short, since whoever waits for the catalog's answer waits for this too.
 const nodeCopyTimeout = 200 * time.Millisecond
 
@@ -59,7 +61,7 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 	case delta.Cluster == 0 && view.Version == 0:
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the node has not joined a cluster yet")
 	case delta.Cluster != view.Cluster && view.Version != 0:
-		return nil, api.Errorf(api.Error_UNAVAILABLE, "the node belongs to another cluster than the one that this client dialled")
+		return nil, errOtherCluster
 	}
 	if millis, err := strconv.ParseInt(strings.Join(header.Get(clustertime.Header), ""), 10, 64); err == nil {
 		c.data.SetTime(time.UnixMilli(millis))

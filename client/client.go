@@ -87,7 +87,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	c.data = dispatch.New(dispatch.Config{
 		Timeout: config.Timeout, Silence: config.Silence, TLS: config.TLS, APIKey: config.APIKey, Dial: config.Dialer, ReadCatalog: c.readCatalog,
-		NoteProgress: c.NoteProgress, Loop: (*dispatch.Loop)(config.Loop), LendReplies: config.LendReplies,
+		NoteProgress: c.NoteProgress, Loop: (*dispatch.Loop)(config.Loop), LendReplies: config.LendReplies, Replaced: c.admin.replaced.Load,
 	})
 	if err := c.ask(ctx, func(context.Context, api.AdminClient) error { return nil }); err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -173,3 +173,24 @@ func TestALongCountDuringAnUpgradeSaysThatItIsInexact(t *testing.T) {
 		t.Errorf("a scan gets %v and %v", page, err)
 	}
 }
+
+func TestAWatchEndsOnceAnotherClusterHasTakenThePlaceOfItsOwn(t *testing.T) {
+	t.Parallel()
+	f := newFake(t)
+	f.catalog.Tables[0].Changes = &api.ChangeRetention{KeepS: 60}
+	c, err := Dial(t.Context(), Config{Addresses: []string{f.catalog.Nodes[0].Address}, Timeout: 2 * time.Second})
+	wantError(t, err, nil)
+	defer c.Close()
+	f.alter(func(d *api.Delta) { d.Cluster++ })
+	f.with(func() {
+		f.copied = f.catalog
+		f.welcome = func(*api.NativeHello) *api.NativeReply {
+			return &api.NativeReply{Error: api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")}
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, err := range c.Table("t").Watch(ctx, Watch{}) {
+		wantError(t, err, ErrCursorExpired)
+	}
+}

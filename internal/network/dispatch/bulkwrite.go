@@ -21,6 +21,8 @@ import (
 const (
 	// So many groups are under way at once, and so many single writes.
 	bulkGroups, bulkSingles = 96, 1024
+	// A client begins with so many groups at once, and keeps to that on a slow link. More would time out together.
+	leastBulkGroups = 8
 	// No shard has more groups under way than this. Further ones would only wait there, and use up their time.
 	groupsPerShard = 4
 )
@@ -58,9 +60,10 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	groups, alone := b.group()
 	for _, g := range groups {
 		calls.Go(func() error {
-			if g.slots <- struct{}{}; !b.stopped() {
-				b.sendGroup(ctx, g)
-			}
+			g.slots <- struct{}{}
+			send := sync.OnceValue(func() error { return b.sendGroup(ctx, g) })
+			_ = d.groups.Do(ctx, func(context.Context) error { return send() })
+			_ = send() // If the caller has left while the group waited for room, its writes get that as their results.
 			<-g.slots
 			return nil
 		})
@@ -114,7 +117,11 @@ func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 	return groups, alone
 }
 
-func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
+// sendGroup gives each write its result, and returns why the group's own call has failed, if it has.
+func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) error {
+	if b.stopped() {
+		return nil
+	}
 	req, now := &api.BulkWriteRequest{Writes: make([]*api.WriteRequest, len(g.places))}, b.TimeForIDs()
 	for i, at := range g.places {
 		if req.Writes[i] = b.writes[at]; len(req.Writes[i].RequestId) == 0 {
@@ -144,6 +151,7 @@ func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
 			retries.Go(func() { b.sendSingle(ctx, at, b.writes[at]) })
 		}
 	}
+	return err
 }
 
 // call sends a group. A busy shard may not get round to it in time. If other groups have been answered meanwhile the

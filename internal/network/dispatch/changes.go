@@ -163,6 +163,8 @@ func (r *feedReader) note(a feedAnswer) error {
 			r.reader.Withdraw(a.call)
 		case !r.reader.Fail(a.call, asError(a.err), now):
 			return a.err
+		case r.clusterIsReplaced():
+			return api.Errorf(api.Error_CURSOR_EXPIRED, "another cluster has taken the place of this feed's; connect anew, and begin again with a snapshot")
 		}
 		select {
 		case a = <-r.answers:
@@ -170,6 +172,15 @@ func (r *feedReader) note(a feedAnswer) error {
 			return nil
 		}
 	}
+}
+
+// clusterIsReplaced is asked after a failure. A watch would otherwise wait for good, as it does through an outage.
+func (r *feedReader) clusterIsReplaced() bool {
+	if r.config.Replaced == nil {
+		return false
+	}
+	r.refreshSoon()
+	return r.config.Replaced()
 }
 
 // makeCalls starts none unless the caller has room for them all. The reader cannot go on after an error.

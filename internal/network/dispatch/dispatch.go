@@ -63,6 +63,8 @@ type Config struct {
 	LendReplies bool
 	// ReadCatalog returns a view that has every change made before it was called. It is given the one to build on.
 	ReadCatalog func(ctx context.Context, have *topology.View) (*topology.View, error)
+	// Replaced, unless nil, reports whether the last reading of the catalog found only another cluster's nodes.
+	Replaced func() bool
 	// NoteProgress tells the catalog how far a consumer of a change feed is.
 	NoteProgress func(context.Context, *api.Progress) error
 	// Local, unless nil, is the node that this process runs. The dispatcher is then a gateway, whose calls are on others' accounts.
@@ -98,15 +100,15 @@ type Dispatcher struct {
 	busy       busyKeys
 	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64
-	// loads paces the batches of a restore.
-	loads *window.Window
+	// loads paces the batches of a restore, and groups those of bulk writes.
+	loads, groups *window.Window
 }
 
 // New returns a dispatcher with an empty copy of the catalog. It contacts nobody.
 func New(config Config) *Dispatcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
-	d := &Dispatcher{loads: window.New(), config: config, crew: stopper.New()}
+	d := &Dispatcher{loads: window.New(), groups: window.NewSteady(leastBulkGroups), config: config, crew: stopper.New()}
 	if config.Loop == nil {
 		d.stripes = make([]stripe, sharedStripes)
 	} else {

@@ -26,6 +26,9 @@ type Window struct {
 	// next is held by the one call that waits for room, so that the others go by the width at their own turns.
 	next, room *semaphore.Weighted
 
+	// floor is 0, or the least width of a window that takes no failure for a sign of a slow link.
+	floor int64
+
 	mu    sync.Mutex
 	width int64
 	// timeout is 0 while the calls' own is enough.
@@ -35,6 +38,14 @@ type Window struct {
 // New returns the window of a transfer that knows nothing of its link yet.
 func New() *Window {
 	return &Window{next: semaphore.NewWeighted(1), room: semaphore.NewWeighted(room), width: firstWidth}
+}
+
+// NewSteady returns a window for calls that must go on beside others which fail, such as those to a dead shard. It
+// is never narrower than floor, and lengthens no timeout. Only a slow success narrows it.
+func NewSteady(floor int64) *Window {
+	w := New()
+	w.floor, w.width = floor, floor
+	return w
 }
 
 // Do makes a call once there is room. The call must have a timeout of its own, which the deadline of its context replaces.
@@ -69,11 +80,11 @@ func (w *Window) note(took time.Duration, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
+	case took < quick && err == nil, w.floor > 0 && err != nil:
+		w.width = min(w.width+1, maxWidth)
 	case took >= slow:
-		if w.width = max(w.width/2, 1); err != nil {
+		if w.width = max(w.width/2, w.floor, 1); err != nil {
 			w.timeout = max(w.timeout, took, min(2*took, maxTimeout))
 		}
-	case took < quick && err == nil:
-		w.width = min(w.width+1, maxWidth)
 	}
 }

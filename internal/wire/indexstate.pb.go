@@ -47,7 +47,9 @@ type IndexCommand struct {
 	// The step's children take the place of its parents, whose checkpoints have reached their fences.
 	Cutover *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
 	// With `retired`: another build of the index enforces all that this one does.
-	Redundant     bool `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	Redundant bool `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// With validated: the values that several records of a rebuild still share. From format 5 on.
+	Shared        []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *IndexCommand) GetRedundant() bool {
 	return false
 }
 
+func (x *IndexCommand) GetShared() []*api.Duplicate {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each for every source, in the order of their hashes.
@@ -215,7 +224,9 @@ type IndexState struct {
 	ReleasedUs int64 `protobuf:"varint,50,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
 	Redundant  bool  `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	// Some transaction has claimed a value here beside the entry of the record that gives it away.
-	HasTransfers  bool `protobuf:"varint,220,opt,name=has_transfers,json=hasTransfers,proto3" json:"has_transfers,omitempty"`
+	HasTransfers bool `protobuf:"varint,220,opt,name=has_transfers,json=hasTransfers,proto3" json:"has_transfers,omitempty"`
+	// The first values that several records shared at the last walk. Only a rebuild is validated with any.
+	Shared        []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +394,13 @@ func (x *IndexState) GetHasTransfers() bool {
 	return false
 }
 
+func (x *IndexState) GetShared() []*api.Duplicate {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -449,7 +467,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xd3\x04\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x86\x05\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
 	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
@@ -465,7 +483,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\rlogged_vector\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\floggedVector\x12\x18\n" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
-	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\xf1\x05\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x121\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\xa4\x06\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -490,7 +509,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\vreleased_us\x182 \x01(\x03R\n" +
 	"releasedUs\x12\x1d\n" +
 	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12$\n" +
-	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\"\x88\x01\n" +
+	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\x121\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
@@ -521,7 +541,8 @@ var file_internal_wire_indexstate_proto_goTypes = []any{
 	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
 	(*Incarnation)(nil),     // 8: ledgerline.wire.Incarnation
 	(*api.ReshardStep)(nil), // 9: ledgerline.v1.ReshardStep
-	(*Position)(nil),        // 10: ledgerline.wire.Position
+	(*api.Duplicate)(nil),   // 10: ledgerline.v1.Duplicate
+	(*Position)(nil),        // 11: ledgerline.wire.Position
 }
 var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
@@ -531,16 +552,18 @@ var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	7,  // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
 	8,  // 5: ledgerline.wire.IndexCommand.logged_vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 6: ledgerline.wire.IndexCommand.cutover:type_name -> ledgerline.v1.ReshardStep
-	2,  // 7: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
-	0,  // 8: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
-	7,  // 9: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
-	8,  // 10: ledgerline.wire.IndexState.logged_vector:type_name -> ledgerline.wire.Incarnation
-	10, // 11: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 7: ledgerline.wire.IndexCommand.shared:type_name -> ledgerline.v1.Duplicate
+	2,  // 8: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
+	0,  // 9: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
+	7,  // 10: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
+	8,  // 11: ledgerline.wire.IndexState.logged_vector:type_name -> ledgerline.wire.Incarnation
+	10, // 12: ledgerline.wire.IndexState.shared:type_name -> ledgerline.v1.Duplicate
+	11, // 13: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_indexstate_proto_init() }

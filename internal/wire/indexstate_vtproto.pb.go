@@ -65,6 +65,17 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 			r.Cutover = proto.Clone(rhs).(*api.ReshardStep)
 		}
 	}
+	if rhs := m.Shared; rhs != nil {
+		tmpContainer := make([]*api.Duplicate, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.Duplicate }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*api.Duplicate)
+			}
+		}
+		r.Shared = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +166,17 @@ func (m *IndexState) CloneVT() *IndexState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LoggedVector = tmpContainer
+	}
+	if rhs := m.Shared; rhs != nil {
+		tmpContainer := make([]*api.Duplicate, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.Duplicate }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*api.Duplicate)
+			}
+		}
+		r.Shared = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -262,6 +284,27 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 	}
 	if this.Redundant != that.Redundant {
 		return false
+	}
+	if len(this.Shared) != len(that.Shared) {
+		return false
+	}
+	for i, vx := range this.Shared {
+		vy := that.Shared[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &api.Duplicate{}
+			}
+			if q == nil {
+				q = &api.Duplicate{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*api.Duplicate) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -438,6 +481,27 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 	if this.HasTransfers != that.HasTransfers {
 		return false
 	}
+	if len(this.Shared) != len(that.Shared) {
+		return false
+	}
+	for i, vx := range this.Shared {
+		vy := that.Shared[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &api.Duplicate{}
+			}
+			if q == nil {
+				q = &api.Duplicate{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*api.Duplicate) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -502,6 +566,32 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Shared) > 0 {
+		for iNdEx := len(m.Shared) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Shared[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Shared[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x14
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.Redundant {
 		i--
@@ -716,6 +806,32 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Shared) > 0 {
+		for iNdEx := len(m.Shared) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Shared[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Shared[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x14
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.HasTransfers {
 		i--
@@ -1115,6 +1231,18 @@ func (m *IndexCommand) SizeVT() (n int) {
 	if m.Redundant {
 		n += 3
 	}
+	if len(m.Shared) > 0 {
+		for _, e := range m.Shared {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1223,6 +1351,18 @@ func (m *IndexState) SizeVT() (n int) {
 	}
 	if m.HasTransfers {
 		n += 3
+	}
+	if len(m.Shared) > 0 {
+		for _, e := range m.Shared {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1708,6 +1848,48 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Redundant = bool(v != 0)
+		case 320:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Shared = append(m.Shared, &api.Duplicate{})
+			if unmarshal, ok := interface{}(m.Shared[len(m.Shared)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Shared[len(m.Shared)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2568,6 +2750,48 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasTransfers = bool(v != 0)
+		case 320:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Shared = append(m.Shared, &api.Duplicate{})
+			if unmarshal, ok := interface{}(m.Shared[len(m.Shared)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Shared[len(m.Shared)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -208,7 +208,7 @@ func (d *Dispatcher) readyIndex(view *topology.View, tableName, name string) (*a
 		return nil, nil, refusal
 	case index.State == api.Index_FAILED:
 		return nil, nil, BuildFailed(index)
-	case topology.AwaitsMending(index):
+	case index.State != api.Index_READY && topology.AwaitsMending(index):
 		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q is being rebuilt, and waits for the records that its status lists to be mended", name)
 	case index.State != api.Index_READY:
 		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built; query it once it is ready", name)

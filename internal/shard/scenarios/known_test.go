@@ -56,23 +56,6 @@ func TestAMergeThatWaitsForOneParentTakesWritesToTheOthers(t *testing.T) {
 	xfail.Known(t, "a merge waits for one parent", s.put("bob", `"n":1`).failsWithin(timeout))
 }
 
-func TestAUniqueRebuildServesTheValuesThatAreNotShared(t *testing.T) {
-	s, x := annSignedUp(t)
-	s.signUp("cat", "c@x").succeeds()
-	restore := s.home("ann").BackUp()
-	s.signUp("ann", "b@x").succeeds()
-	s.signUp("bob", "a@x").succeeds()
-	restore()
-	x.expectLost(true)
-	x = x.rebuild()
-	s.Run(time.Minute)
-	var waits error
-	if report := x.shard().Report().Index; !report.Covered {
-		waits = fmt.Errorf("it waits for %v to be mended", report.Duplicates)
-	}
-	xfail.Known(t, "one shared value keeps a rebuilt unique index from serving", waits)
-}
-
 // The quiet segment's reader has seen all its records, so it would miss nothing by going on.
 func TestAQuietSegmentKeepsItsLastSequenceNumberOnTheShardOfABusyOne(t *testing.T) {
 	s := begin(t)

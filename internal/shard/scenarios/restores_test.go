@@ -378,3 +378,29 @@ func TestAReadyUniqueIndexNoticesAnEmailThatHasComeBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAUniqueRebuildServesTheValuesThatAreNotShared(t *testing.T) {
+	s, x := annSignedUp(t)
+	s.signUp("cat", "c@x").succeeds()
+	restore := s.home("ann").BackUp()
+	s.signUp("ann", "b@x").succeeds()
+	s.signUp("bob", "a@x").succeeds()
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	x.finish()
+	for range 2 {
+		x.lookUp("c@x").shows("cat")
+		x.lookUp("d@x").shows()
+		x.lookUp("a@x").gets(api.Error_UNAVAILABLE)
+		s.signUp("dan", "a@x").gets(api.Error_DUPLICATE)
+		s.signUp("dan", "d@x").succeeds()
+		s.delete("dan").succeeds()
+		x.shard().FailOver()
+		s.expect(len(x.shard().Report().Index.Duplicates) == 1, "a new leader lists no value")
+	}
+	s.signUp("bob", "e@x").succeeds()
+	s.RunUntil(func() bool { return len(x.shard().Report().Index.Duplicates) == 0 })
+	x.lookUp("a@x").shows("ann")
+	x.expectLost(false)
+}

@@ -170,6 +170,11 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 		missed()
 		return
 	}
+	if len(holders) > 1 && !s.state.Settled() && len(s.state.EntriesOf(p.Value)) > 1 {
+		const text = "lost writes may have left several records with this value of unique index %q: see `ledgerline status`"
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, text, s.state.Index.Name))
+		return
+	}
 	h := holders[0]
 	// Without a barrier this replica may not have heard that the index is dropped, so the base shard must say that the build is still enforced.
 	// Nor may it have heard that the base shard has lost a token's write.

@@ -8,8 +8,14 @@ import (
 )
 
 // Validated reports whether the shard's own part of the build is complete: it covers
-// every source and, if the index is unique, has found no value with two holders.
+// every source and, if the index is unique, has looked for values with two holders. Only a rebuild may have any.
 func (s *State) Validated() bool { return s.saved.Validated }
+
+// Shared lists some of those values, until all are mended. The shard serves every other value meanwhile.
+func (s *State) Shared() []*api.Duplicate { return s.saved.Shared }
+
+// Settled reports whether the shard is validated, and no value is left to be mended.
+func (s *State) Settled() bool { return s.Validated() && len(s.Shared()) == 0 }
 
 // Lost reports whether the shard can no longer follow a source, which has trimmed changes that it never got, or
 // disagrees with it about the past. The index must then be rebuilt.

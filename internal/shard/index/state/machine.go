@@ -94,7 +94,7 @@ func (m *Machine) Apply(command []byte) any {
 		m.widen(c.Spread)
 	case c.Validated:
 		invariant.Check(m.CoversAll(), "a build is validated only once its shard covers every source")
-		m.saved.Validated = true
+		m.saved.Validated, m.saved.Shared = true, c.CloneVT().Shared
 	case c.Lost:
 		m.saved.Lost = true
 	case len(c.LoggedVector) > 0:

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 )
 
-// A unique build is not ready while any value has two holders. Once the shard covers every source,
+// A new unique index is not ready while any value has two holders. Once the shard covers every source,
 // claims see every holder, so no value can gain a second one. That is why one walk over the entries
 // is enough, though it goes in steps and writes go on meanwhile.
 //
@@ -58,7 +58,7 @@ func (v *validation) walk() {
 	switch {
 	case v.atEnd && len(v.suspects) == 0 || v.listIsFull() && !mayFail:
 		v.done(v.found, uint64(len(v.found))+v.unlisted)
-		if len(v.found) > 0 && v.state.Index.Rebuild && !v.state.Validated() {
+		if len(v.found) > 0 && v.state.Index.Rebuild && !v.state.Settled() {
 			v.awaitMending()
 		}
 	case len(v.suspects) > 0 && v.listIsFull():

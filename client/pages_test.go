@@ -194,3 +194,26 @@ func TestAWatchEndsOnceAnotherClusterHasTakenThePlaceOfItsOwn(t *testing.T) {
 		wantError(t, err, ErrCursorExpired)
 	}
 }
+
+// The nodes answer nothing, as on a link that the first groups have filled.
+func TestABulkWriteBeginsWithFewGroupsAtOnce(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
+	for shard := api.ShardID(5); shard <= 9; shard++ {
+		f.catalog.Tables[0].Ranges = append(f.catalog.Tables[0].Ranges, &api.Range{Shard: shard, Start: uint64(shard-4) << 61})
+	}
+	var writes []*api.WriteRequest
+	for id := range int64(4000) {
+		writes = append(writes, &api.WriteRequest{Table: "t", Fields: record.Doc{}.With("id", record.Int(id))})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
+	f.dial(patient).BulkWrite(ctx, writes, ctx.Done())
+	groups := map[string]bool{}
+	for _, req := range f.requests() {
+		groups[string(req.BulkWrite.Writes[0].Fields)] = true
+	}
+	if len(groups) > 5 {
+		t.Errorf("%d groups were sent at once", len(groups))
+	}
+}

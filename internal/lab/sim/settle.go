@@ -122,6 +122,9 @@ func (w *world) problem(reports []*wire.Report, excused func(*api.Table) bool) s
 			if x.State != api.Index_READY && x.State != api.Index_FAILED {
 				return fmt.Sprintf("index %s is %v", x.Name, x.State)
 			}
+			if topology.AwaitsMending(x) {
+				return fmt.Sprintf("index %s has duplicates", x.Name)
+			}
 			if x.Replaces != 0 || x.State == api.Index_READY && x.WantedShards != 0 {
 				return fmt.Sprintf("index %s is being resharded", x.Name)
 			}

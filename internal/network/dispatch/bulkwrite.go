@@ -22,7 +22,7 @@ const (
 	// So many groups are under way at once, and so many single writes.
 	bulkGroups, bulkSingles = 96, 1024
 	// A client begins with so many groups at once, and keeps to that on a slow link. More would time out together.
-	leastBulkGroups = 8
+	leastBulkGroups = groupsPerShard + 1
 	// No shard has more groups under way than this. Further ones would only wait there, and use up their time.
 	groupsPerShard = 4
 )

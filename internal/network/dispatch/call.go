@@ -262,6 +262,9 @@ func (k *call) dwell() time.Duration {
 	if k.isLargeWrite() {
 		return 2 * time.Second // It is slow when the links are full, and each probe would send all of it twice more.
 	}
+	if k.request.BulkWrite.SizeVT() > api.MaxBulkBytes/8 {
+		return 3 * time.Second // A slow link holds these for some seconds, until their window has narrowed.
+	}
 	if k.request.BulkWrite != nil || k.request.Load != nil {
 		return time.Second // These wait for the time that other clients leave over.
 	}

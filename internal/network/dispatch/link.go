@@ -27,7 +27,6 @@ const (
 	hangUpAfter = 5 * time.Second
 	// Links that are full lose packets, and TCP then pauses. So for this long after refusing a write for that, a gateway
 	// bears as long a silence. To suspect the node would send the writes round by others, and fill the links further.
-	// A client does the same after it has sent a large group of bulk writes, which may fill its own link.
 	busySilence = 2 * time.Second
 	// Each false alarm adds this to both halves of Config.Silence, which leaves about two false alarms a second.
 	// With the most that is added, a frozen node is still suspected before its peers have replaced it.
@@ -149,9 +148,6 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	}
 	l.expect()
 	k.routed.Bytes = l.enqueue(&k.request)
-	if k.request.BulkWrite != nil && k.routed.Bytes >= api.MaxBulkBytes/8 {
-		l.owner.linksFullUntil.Store(int64(l.owner.timer.now() + busySilence))
-	}
 	l.waiting[k.request.Id] = k
 	return k.request.Id, nil
 }

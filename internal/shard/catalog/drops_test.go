@@ -173,6 +173,25 @@ func TestAnIndexWhoseShardHasRetiredUnaskedIsRebuilt(t *testing.T) {
 }
 
 // Its failure would let records gain values that the old build denies, and afterwards values that others have.
+func TestAUniqueRebuildThatServesListsItsDuplicatesUntilTheyAreMended(t *testing.T) {
+	w := worldWithIndex(t, true)
+	shared := func(r *wire.IndexReport) { r.Duplicates = []*api.Duplicate{{Match: []byte("v")}} }
+	w.rebuildBehind(shared)
+	w.settlesAt("DROPPING BUILDING")
+	w.tamper = func(_ *api.Shard, r *wire.Report) {
+		if r.Index != nil {
+			shared(r.Index)
+		}
+	}
+	w.run(5 * time.Second)
+	w.settlesAt("READY")
+	w.hasProblem("refuses lookups of some values")
+	w.release()
+	if w.run(5 * time.Second); len(w.orders().Indexes[0].Duplicates) > 0 {
+		t.Errorf("the mended index is %v", w.orders().Indexes[0])
+	}
+}
+
 func TestAUniqueRebuildNeverFails(t *testing.T) {
 	w := worldWithIndex(t, true)
 	shared := func(r *wire.IndexReport) { r.Covered, r.Duplicates = false, []*api.Duplicate{{Match: []byte("v")}} }

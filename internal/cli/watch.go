@@ -32,9 +32,9 @@ func watchCommand() *cobra.Command {
 feed: see "ledgerline table changes". With --cursor-file, a later run goes on where this one
 stopped. After a crash or an interruption it may print the last page of changes again.
 
-The cursor passes a change once a file has it on disk, or the reader of a pipe has come back
-for more. If that reader only hands changes on, as in a longer pipeline, give the pipeline to
---exec instead: the cursor then passes a page once the command has succeeded with it.`,
+The cursor passes a change once a file has it on disk, or the command of --exec has succeeded
+with it. A pipe does not tell what its readers have dealt with, so after an interruption the
+last MiB of its output is printed again.`,
 		Example: `  ledgerline watch orders
   ledgerline watch orders --start snapshot --cursor-file orders.cursor --consumer search --json
   ledgerline watch orders --cursor-file orders.cursor --json --exec 'jq -c .record | ./load'`,
@@ -60,7 +60,12 @@ for more. If that reader only hands changes on, as in a longer pipeline, give th
 		if *command != "" {
 			out = delivery.Command{Line: *command, Stdout: r.out, Stderr: r.notes}
 		} else if *cursorFile != "" {
-			if out, err = delivery.To(r.out, lastChange(*cursorFile)); err != nil {
+			if out, err = delivery.To(r.out, lastChanges(*cursorFile)); err != nil {
+				return err
+			}
+		}
+		if *cursorFile != "" {
+			if out, err = delivery.Resume(out, lastChanges(*cursorFile)); err != nil {
 				return err
 			}
 		}
@@ -111,27 +116,36 @@ func readCursor(path string) (string, error) {
 	return strings.TrimSpace(string(text)), err
 }
 
-// lastChange is the delivery.Memo beside the cursor file with this path.
-type lastChange string
+// lastChanges is the delivery.Memo beside the cursor file with this path.
+type lastChanges string
 
-func (c lastChange) path() string { return string(c) + ".last" }
+func (c lastChanges) path() string { return string(c) + ".last" }
 
-// Load drops the line if its cursor has been removed, which is how one begins anew.
-func (c lastChange) Load() ([]byte, error) {
+// Load drops the lines if their cursor has been removed, which is how one begins anew.
+func (c lastChanges) Load() ([]byte, error) {
 	if cursor, err := readCursor(string(c)); err == nil && cursor == "" {
 		return nil, c.Save(nil)
 	}
-	line, err := os.ReadFile(c.path())
+	lines, err := os.ReadFile(c.path())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return line, err
+	return lines, err
 }
 
-func (c lastChange) Save(line []byte) error {
-	if len(line) > 0 {
+func (c lastChanges) Append(lines []byte) error {
+	file, err := os.OpenFile(c.path(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func (c lastChanges) Save(lines []byte) error {
+	if len(lines) > 0 {
 		return replaceFile(c.path(), func(w io.Writer) error {
-			_, err := w.Write(line)
+			_, err := w.Write(lines)
 			return err
 		})
 	}
@@ -140,7 +154,7 @@ func (c lastChange) Save(line []byte) error {
 	} else if err != nil {
 		return err
 	}
-	// If a power cut brought the line back, it would be delivered after later changes of its key.
+	// If a power cut brought the lines back, they would be delivered after later changes of their keys.
 	return syncDirectoryOf(c.path())
 }
 

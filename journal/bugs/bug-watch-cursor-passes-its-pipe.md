@@ -23,3 +23,15 @@ just stay behind the line, since it would expire on a quiet feed. So the line is
 it, removed when the reader comes back for more, and otherwise printed first by the next run.
 `TestALineThatMayNotHaveBeenDealtWithIsDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
 more syncs for each quiet time. [Two cases are left](left-in-queries-and-feeds.md).
+
+## Longer pipelines
+
+One kept line did not cover `watch | jq | load`: Ctrl-C lost whatever lay between the later stages. Now the last MiB of the output
+is kept, by appending each page before its cursor is saved. The kept lines also go to a next run that writes to a file or to
+`--exec`. Such a run had ignored them, and left them for a later one to deliver out of order.
+
+To refuse `--cursor-file` on a pipe would close the rest. But every program that captures the command's output reads from a pipe,
+and a service's output is a socket, so that would stop programs that lose nothing.
+
+`TestNoLineThatAReaderHasYetToDealWithIsLost` replaces the first test, and fails on the code before. The cost is a sync for each
+page, and up to a MiB of repeated changes after each interruption.

@@ -20,9 +20,9 @@ It changes who decides a cutover, and would need its own model.
 between building and ready, in which claims and lookups are refused value by value.
 
 **The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
-just like one that has taken it and is about to die. `watch` therefore [keeps that line](bug-watch-cursor-passes-its-pipe.md)
-for its next run. Two cases are left. With `--exit`, every run would then repeat the last change for good, though nothing had
-failed. And a reader that hands lines on may hold any number of them, so no cursor could ever be saved.
+just like one that has taken it and is about to die. `watch` therefore [keeps its last MiB](bug-watch-cursor-passes-its-pipe.md)
+for its next run. Two cases are left. With `--exit`, every run would then repeat those changes for good, though nothing had
+failed. And readers may hold any number of lines, so to cover them all no cursor could ever be saved.
 `--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.
 
 **A failed `BatchWriteItem` has made its other writes.** DynamoDB's batch is no transaction either, and its reply has no place for

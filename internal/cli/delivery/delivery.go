@@ -3,15 +3,16 @@
 //
 //   - A file has a page once that has been synced.
 //   - A command that is run for the page has it once it has succeeded.
-//   - The reader of a pipe or a socket says nothing, and may read far ahead of its work. But it reads again only when it
-//     has run out of whole lines. So a page's last newline is held back until all else has been read, and to read that
-//     shows that the reader has dealt with every line but the last. That one is safe when the reader next reads, or once
-//     it is kept for the next run. At the end of the output it is taken for safe if the reader stays for a while.
+//   - The reader of a pipe or a socket says nothing, and may read far ahead of its work, or only hand lines on. So a page
+//     is safe once it has been read, and the last lines of the output are kept for the next run.
+//
+// Those lines are dropped when a run comes to its end. A reader reads again only when it has run out of whole lines. So a
+// page's last newline is held back until all else has been read, and to read that shows that the reader has dealt with
+// every line but the last. That one is taken for safe if the reader stays for a while.
 package delivery
 
 import (
 	"context"
-	"errors"
 	"io"
 	"os"
 	"time"
@@ -20,7 +21,7 @@ import (
 // Outlet is where pages go.
 type Outlet interface {
 	// Deliver passes on a page, which is empty or ends with a newline. It calls safe once this page and all before it
-	// are safe, which may be during a later call. A later page's function may be called in its place.
+	// are safe.
 	Deliver(ctx context.Context, page []byte, safe func() error) error
 	// Finish is called after the last page, unless the work has failed or been interrupted.
 	Finish(ctx context.Context) error
@@ -38,9 +39,9 @@ func To(w io.Writer, memo Memo) (Outlet, error) {
 	case info.Mode().IsRegular():
 		return synced{file}, endLastLine(file, info.Size())
 	case info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
-		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, stay: time.Second, last: lastLine{memo: memo}}
+		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, stay: time.Second, tail: tail{memo: memo}}
 		_, err := p.unread()
-		return p, errors.Join(err, p.last.load())
+		return p, err
 	}
 	return Plain{w}, nil
 }

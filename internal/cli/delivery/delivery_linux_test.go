@@ -10,9 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
-	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func connected(t *testing.T, socket bool) (r, w *os.File) {
@@ -29,78 +31,118 @@ func connected(t *testing.T, socket bool) (r, w *os.File) {
 	return os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer")
 }
 
-// The reader has a buffer of its own, and dies with some line in its hands.
-func TestNoLineThatAReaderHasYetToDealWithPassesForSafe(t *testing.T) {
+// The reader has a buffer of its own, and dies with some line in its hands. In half of the runs it only hands lines on to
+// a later stage, which dies with it. What the cursor has passed must have been dealt with, or come again in the next run.
+func TestNoLineThatAReaderHasYetToDealWithIsLost(t *testing.T) {
 	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		r, w := connected(t, seed%2 == 0)
 		dealtWith, lines := rng.IntN(200), bufio.NewReaderSize(r, 16<<rng.IntN(12))
+		taken := dealtWith + 1 + rng.IntN(2)*rng.IntN(200)
 		go func() {
 			defer r.Close()
-			for range dealtWith + 1 {
+			for range taken {
 				_, _ = lines.ReadString('\n')
 			}
 		}()
-		out, err := To(w, new(memo))
-		if p, isPipe := out.(*pipe); isPipe {
-			p.stay = time.Hour
-		}
+		var kept memo
+		out, err := To(w, &kept)
 		const mostLines = 20
-		written, safe := 0, 0
+		var written []string
+		passed := 0
 		for err == nil {
-			n := rng.IntN(mostLines)
-			written += n
-			through := written
-			err = out.Deliver(t.Context(), bytes.Repeat([]byte("a change\n"), n), func() error {
-				safe = through
+			from := len(written)
+			for range rng.IntN(mostLines) {
+				written = append(written, fmt.Sprintln("change", len(written)))
+			}
+			through := len(written)
+			err = out.Deliver(t.Context(), []byte(strings.Join(written[from:], "")), func() error {
+				passed = through
 				return nil
 			})
 		}
-		if w.Close(); safe > dealtWith || safe < dealtWith-2*mostLines {
-			t.Fatalf("seed %d: %d lines pass for safe, and the reader has dealt with %d", seed, safe, dealtWith)
+		w.Close()
+		if owed := strings.Join(written[min(dealtWith, passed):passed], ""); !strings.HasSuffix(string(kept), owed) || passed < dealtWith-2*mostLines {
+			t.Fatalf("seed %d: the cursor has passed %d lines, %d were dealt with, and %d bytes are kept", seed, passed, dealtWith, len(kept))
 		}
 	}
 }
 
 type memo []byte
 
-func (m *memo) Load() ([]byte, error) { return *m, nil }
+func (m *memo) Load() ([]byte, error)     { return *m, nil }
+func (m *memo) Append(lines []byte) error { return m.Save(slices.Concat(*m, lines)) }
 
-func (m *memo) Save(line []byte) error {
-	*m = line
+func (m *memo) Save(lines []byte) error {
+	*m = bytes.Clone(lines)
 	return nil
 }
 
-// Each run's reader takes all that comes. The first may still be at work on its last line when the cursor passes that.
-func TestALineThatMayNotHaveBeenDealtWithIsDeliveredAgain(t *testing.T) {
+// runInto delivers pages to a pipe whose reader takes all that comes, and returns that.
+func runInto(t *testing.T, kept *memo, finishes bool, pages ...string) string {
+	r, w := connected(t, false)
+	read := make(chan []byte)
+	go func() {
+		defer r.Close()
+		text, _ := io.ReadAll(r)
+		read <- text
+	}()
+	out, _ := To(w, kept)
+	out.(*pipe).stay = 0
+	out, err := Resume(out, kept)
+	passed := 0
+	for _, page := range pages {
+		err = errors.Join(err, out.Deliver(t.Context(), []byte(page), func() error {
+			passed++
+			return nil
+		}))
+	}
+	if finishes {
+		err = errors.Join(err, out.Finish(t.Context()))
+	}
+	if w.Close(); err != nil || passed != len(pages) {
+		t.Errorf("the cursor has passed %d of %d pages, with %v", passed, len(pages), err)
+	}
+	return string(<-read)
+}
+
+func TestLinesThatMayNotHaveBeenDealtWithAreDeliveredAgain(t *testing.T) {
 	var kept memo
 	for i, run := range []struct {
 		page, want string
 		finishes   bool
-	}{{"a\nb\n", "a\nb\n", false}, {"", "b\n", false}, {"c\n", "b\nc\n", false}, {"", "c\n", true}, {"", "", true}} {
-		r, w := connected(t, false)
-		read := make(chan []byte)
-		go func() {
-			defer r.Close()
-			text, _ := io.ReadAll(r)
-			read <- text
-		}()
-		out, err := To(w, &kept)
-		out.(*pipe).stay = 0
-		passed := false
-		pass := func() error {
-			passed = true
-			return nil
-		}
-		err = errors.Join(err, out.Deliver(t.Context(), []byte(run.page), pass), out.Deliver(t.Context(), nil, pass))
-		if run.finishes {
-			err = errors.Join(err, out.Finish(t.Context()))
-		}
-		w.Close()
-		if got := <-read; err != nil || !passed || string(got) != run.want {
-			t.Fatalf("run %d delivered %q, and ended with %v; the cursor has passed: %v", i, got, err, passed)
+	}{{"a\nb\n", "a\nb\n", false}, {"", "a\nb\n", false}, {"c\n", "a\nb\nc\n", false}, {"", "a\nb\nc\n", true}, {"", "", true}} {
+		if got := runInto(t, &kept, run.finishes, run.page, ""); got != run.want {
+			t.Fatalf("run %d delivered %q", i, got)
 		}
 	}
+}
+
+func TestTheKeptLinesAreBoundedAndWholeAndGoToAnyOutlet(t *testing.T) {
+	var kept memo
+	var pages []string
+	for i := range 9 {
+		pages = append(pages, strings.Repeat(fmt.Sprint(i), TailBytes*2/5)+"\n")
+	}
+	if runInto(t, &kept, false, pages...); len(kept) > 2*TailBytes {
+		t.Errorf("%d bytes are kept", len(kept))
+	}
+	kept = append(kept, "cut by a cra"...)
+	var got strings.Builder
+	out, err := Resume(Plain{&got}, &kept)
+	err = errors.Join(err, out.Deliver(t.Context(), []byte("next\n"), func() error { return nil }))
+	if err != nil || got.String() != strings.Join(pages[6:], "")+"next\n" || len(kept) > 0 {
+		t.Errorf("%d bytes were delivered and %d are still kept, with %v", got.Len(), len(kept), err)
+	}
+}
+
+func TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded(t *testing.T) {
+	var kept memo
+	var lost error
+	if runInto(t, &kept, true, "a\n"); len(kept) == 0 {
+		lost = errors.New("nothing is kept of a line that the reader has only taken")
+	}
+	xfail.Known(t, "a reader that dies after `watch --exit` has ended loses its lines", lost)
 }
 
 type journal []string

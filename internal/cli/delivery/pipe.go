@@ -1,11 +1,9 @@
 package delivery
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -17,47 +15,29 @@ var errReaderGone = errors.New("the reader of the output has gone")
 type pipe struct {
 	file   *os.File
 	socket bool
-	// stay is how long the reader must outlast the last line that it has read, unless it reads another.
-	stay time.Duration
-	// pending, unless nil, is for the page whose last line the reader took at takenAt.
-	pending func() error
+	// stay is how long the reader must outlast the very last line, which it took at takenAt.
+	stay    time.Duration
 	takenAt time.Time
-	// last is the line that the reader may still be at work on.
-	last lastLine
+	tail    tail
 }
 
 func (p *pipe) Deliver(ctx context.Context, page []byte, safe func() error) error {
-	if p.last.inherited {
-		page, p.last.inherited = slices.Concat(p.last.text, page), false
-	}
 	if len(page) == 0 {
-		if p.pending = safe; time.Since(p.takenAt) < p.stay {
-			return nil
-		}
 		if _, err := p.unread(); err != nil {
 			return err
 		}
-		// The cursor of a quiet feed must move on, or it would expire. But a reader that stays may yet die over its line.
-		if err := p.last.keep(); err != nil {
-			return err
-		}
-		return p.settle()
+		return safe()
 	}
-	last := len(page) - 1
-	if err := p.hand(ctx, page[:last]); err != nil {
-		return err
-	}
-	if !p.takenAt.IsZero() { // The reader has come back after an earlier page.
-		if err := p.confirm(); err != nil {
+	for _, part := range [][]byte{page[:len(page)-1], page[len(page)-1:]} {
+		if err := p.hand(ctx, part); err != nil {
 			return err
 		}
 	}
-	if err := p.hand(ctx, page[last:]); err != nil {
+	p.takenAt = time.Now()
+	if err := p.tail.add(page); err != nil {
 		return err
 	}
-	p.pending, p.takenAt = safe, time.Now()
-	p.last.text = bytes.Clone(page[bytes.LastIndexByte(page[:last], '\n')+1:])
-	return nil
+	return safe()
 }
 
 func (p *pipe) Finish(ctx context.Context) error {
@@ -67,23 +47,7 @@ func (p *pipe) Finish(ctx context.Context) error {
 	if _, err := p.unread(); err != nil {
 		return err
 	}
-	return p.confirm()
-}
-
-// confirm takes every line for dealt with. The kept one goes first, so that it can never follow a later one.
-func (p *pipe) confirm() error {
-	if err := p.last.forget(); err != nil {
-		return err
-	}
-	return p.settle()
-}
-
-func (p *pipe) settle() error {
-	safe := p.pending
-	if p.pending = nil; safe == nil {
-		return nil
-	}
-	return safe()
+	return p.tail.memo.Save(nil)
 }
 
 // hand returns once the reader has read some text.

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/sigv4"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/frontend/tablesize"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
@@ -105,6 +106,14 @@ func (d dynamoBackend) Table(ctx context.Context, name string, fresh bool) (*api
 
 func (d dynamoBackend) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
 	return d.batchWrite(ctx, req, nil)
+}
+
+// Size asks in the node's own name, since the status is shared by all callers, and each sees only its table's part.
+func (d dynamoBackend) Size(t *api.Table) *tablesize.Size {
+	return d.server.tableSizes.Of(t.Id, time.Now, func() ([]*api.Table, []*api.ShardStatus) {
+		status, _ := d.server.catalogStatus(d.server.life)
+		return d.server.backend.Load().Gateway.View().Tables(), status.GetShards()
+	})
 }
 
 func (d dynamoBackend) Cluster() uint64 { return d.server.Transport.Identity().Cluster }

@@ -432,3 +432,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)
 - [A restore of two dropped tables lacked the last writes of the second](bug-restore-of-two-dropped-tables.md)
 - [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)
+- [A failed `BatchWriteItem` had made its other writes](bug-failed-batch-has-made-its-other-writes.md)
+- [`ItemCount` was always 0](bug-item-count-is-always-0.md)
+- [`UpdateTable` was left half made when its caller hung up](bug-update-table-is-left-half-made.md)
+- [Our own drop ignored deletion protection](bug-native-drop-ignores-deletion-protection.md)
+- [A long filter and one large item failed a whole `Scan`](bug-long-filter-fails-a-scan.md)

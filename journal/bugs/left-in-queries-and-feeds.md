@@ -24,8 +24,3 @@ just like one that has taken it and is about to die. `watch` therefore [keeps it
 for its next run. Two cases are left. With `--exit`, every run would then repeat those changes for good, though nothing had
 failed. And readers may hold any number of lines, so to cover them all no cursor could ever be saved.
 `--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.
-
-**A failed `BatchWriteItem` has made its other writes.** DynamoDB's batch is no transaction either, and its reply has no place for
-one item's refusal. To list a duplicate as unprocessed would have callers send it for good, and to make the batch a transaction
-would fail all of it for one slow shard. **`ItemCount` is always 0.** No fix was tried. `test/dynamodb/known_test.go` has an
-expected failure for each.

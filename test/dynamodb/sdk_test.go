@@ -116,7 +116,7 @@ func TestTheGoSDK(t *testing.T) {
 	r, admin := newRig(t, localtest.Binary(t))
 	t.Run("signatures and rights", func(t *testing.T) { r.signatures(t, admin) })
 	t.Run("a unique email", r.uniqueEmail)
-	t.Run("a batch that fails writes nothing", r.failedBatch)
+	t.Run("a batch with a duplicate", r.failedBatch)
 	t.Run("a description counts the items", r.itemCount)
 	t.Run("an increment whose replies are lost", r.lostReplies)
 	t.Run("a late try of DeleteTable", r.lateDelete)

@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"context"
 	"encoding/binary"
 	"time"
 
@@ -35,6 +36,19 @@ func (c *call) aimAt(t table) error {
 	}
 	c.subject, c.changed = t.Table, false
 	return nil
+}
+
+// outlastCaller has a call go on until its own time is up, even if its caller hangs up. Otherwise a call of several changes
+// would be left half made, and a repetition of it would be refused for the half that exists. The result undoes this.
+func (c *call) outlastCaller() (restore func()) {
+	caller := c.ctx
+	end, _ := caller.Deadline()
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(caller), end)
+	c.ctx = ctx
+	return func() {
+		cancel()
+		c.ctx = caller
+	}
 }
 
 // alter makes one of a call's changes.

@@ -149,3 +149,26 @@ func TestOnlyAShardRefusesARepeatedWriteForAnIndex(t *testing.T) {
 		t.Errorf("a new transaction got %s", w.Body)
 	}
 }
+
+// deserted has its caller hang up once the first change has been made.
+type deserted struct {
+	*contested
+	hangUp func()
+}
+
+func (f deserted) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	defer f.hangUp()
+	return f.contested.Alter(ctx, req)
+}
+
+func TestAnUpdateOfATableOutlastsItsCaller(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	f := deserted{newContested(t, nil), hangUp}
+	const body = `{"TableName":"orders","DeletionProtectionEnabled":true,"GlobalSecondaryIndexUpdates":[{"Delete":{"IndexName":"global"}}]}`
+	if Serve(ctx, f, nil, httptest.NewRecorder(), newCall(ctx, "UpdateTable"), []byte(body), func() {}); len(f.made) != 2 {
+		t.Errorf("it made %v", f.made)
+	}
+}

@@ -14,7 +14,8 @@ import (
 )
 
 // All of a batch is checked before any of it is done. What then fails for the time being, and surely did nothing, is
-// returned as unprocessed, unless that is all of it. Any other failure is the whole call's, though some writes may have been made.
+// returned as unprocessed, unless that is all of it. So is a write that is refused for good, as a duplicate is, if others were
+// made: an error would deny those, and the caller gets it once it sends only what is left. Any other failure is the whole call's.
 
 const maxBatchGets, maxBatchWrites = 100, 25
 
@@ -354,7 +355,7 @@ func (c *call) batchWriteItem(r *batchWriteRequest) error {
 		var left []string
 		for i := p.start; i < p.end; i++ {
 			w, result := batch.Writes[i], reply.Results[i]
-			if postponed(result.Error) {
+			if result.Error != nil && !absent(result.Error) {
 				left = append(left, asBatched(w))
 			} else if r.wantsCapacity() {
 				p.used.addWrite(p.table, w, result.Reply)
@@ -383,7 +384,12 @@ func (c *call) writeAll(batch *api.BatchWriteRequest) (*api.BatchWriteReply, err
 	if err != nil {
 		return nil, err
 	}
-	return reply, batchFailure(reply.Results)
+	err = batchFailure(reply.Results)
+	made := func(result *api.WriteResult) bool { return result.Error == nil }
+	if asError(err).GetCode() != api.Error_OUTCOME_UNKNOWN && slices.ContainsFunc(reply.Results, made) {
+		return reply, nil
+	}
+	return reply, err
 }
 
 // answerList adds a list of JSON texts, unless it is empty.

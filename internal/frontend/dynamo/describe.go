@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -22,7 +23,7 @@ const (
 	billingLabel    = settingPrefix + "billing_mode"
 	onDemandLabel   = settingPrefix + "on_demand"
 	classLabel      = settingPrefix + "class"
-	protectionLabel = settingPrefix + "deletion_protection"
+	protectionLabel = schema.ProtectionLabel
 	// throughputLabel is followed by the name of an index, or by nothing for the table.
 	throughputLabel = settingPrefix + "throughput:"
 
@@ -41,7 +42,6 @@ func (labels labelled) get(name string) string {
 
 func (labels labelled) billingMode() string { return cmp.Or(labels.get(billingLabel), payPerRequest) }
 
-// The counts and sizes are always 0. DynamoDB's are up to six hours old, so nothing can lean on them.
 type description struct {
 	TableName, TableStatus, TableArn string
 	TableID                          string `json:"TableId"`
@@ -49,7 +49,7 @@ type description struct {
 	AttributeDefinitions             []attributeDefinition
 	KeySchema                        []keyElement
 	ProvisionedThroughput            *throughputDescription
-	ItemCount, TableSizeBytes        int
+	ItemCount, TableSizeBytes        *uint64 `json:",omitzero"`
 	DeletionProtectionEnabled        bool
 	BillingModeSummary               *struct{ BillingMode string } `json:",omitzero"`
 	TableClassSummary                *struct{ TableClass string }  `json:",omitzero"`
@@ -67,7 +67,7 @@ type indexDescription struct {
 	IndexName, IndexArn       string
 	KeySchema                 []keyElement
 	Projection                projectionSpec
-	ItemCount, IndexSizeBytes int
+	ItemCount, IndexSizeBytes *uint64                `json:",omitzero"`
 	IndexStatus               string                 `json:",omitzero"`
 	Backfilling               bool                   `json:",omitzero"`
 	ProvisionedThroughput     *throughputDescription `json:",omitzero"`
@@ -79,7 +79,7 @@ func (c *call) describe(t table) *description {
 	shown := &description{
 		TableName: t.Name, TableStatus: t.status(), TableArn: c.arn(t.Name), CreationDateTime: float64(createdMs) / 1000,
 		TableID:   uuid.NewSHA1(uuid.Nil, fmt.Append(nil, c.backend.Cluster(), t.Id)).String(),
-		KeySchema: t.keySchema().elements(), ProvisionedThroughput: labels.throughput(""), DeletionProtectionEnabled: labels.get(protectionLabel) == "true",
+		KeySchema: t.keySchema().elements(), ProvisionedThroughput: labels.throughput(""), DeletionProtectionEnabled: schema.IsProtected(t.Table),
 	}
 	if s := t.stream(); s != nil {
 		shown.StreamSpecification = &streamSpec{new(true), &s.view}
@@ -107,6 +107,7 @@ func (c *call) describe(t table) *description {
 		index.Backfilling = index.IndexStatus == "CREATING"
 		shown.GlobalSecondaryIndexes = append(shown.GlobalSecondaryIndexes, index)
 	}
+	c.addCounts(shown, t, time.UnixMilli(createdMs))
 	return shown
 }
 

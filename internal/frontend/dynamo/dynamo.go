@@ -19,7 +19,7 @@
 //	create.go    CreateTable
 //	tables.go    the other calls on tables
 //	alter.go     how a change reaches the table that was checked, and no other
-//	describe.go  descriptions of tables
+//	describe.go  descriptions of tables, with counts.go
 //	tags.go      tags, and time to live
 //	reply.go     lists and tokens in replies
 //	streams.go   reading streams, which streamspec.go switches on and off
@@ -42,6 +42,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/frontend/tablesize"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
@@ -86,6 +87,8 @@ type Backend interface {
 	Catalog(context.Context) (*api.Delta, error)
 	// Table returns a table from the node's copy of the catalog, or nil. With fresh, that first gets every earlier change.
 	Table(ctx context.Context, name string, fresh bool) (*api.Table, error)
+	// Size returns how large a table that Table has returned lately was, or nil if that is unknown.
+	Size(*api.Table) *tablesize.Size
 	Cluster() uint64
 	// CatalogVersion is that of the copy which Table reads.
 	CatalogVersion() uint64

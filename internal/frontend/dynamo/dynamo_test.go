@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/tablesize"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
@@ -143,6 +144,8 @@ func (f *fake) Table(_ context.Context, name string, _ bool) (*api.Table, error)
 	return map[string]*api.Table{f.table.Name: f.table}[name], nil
 }
 
+func (f *fake) Size(*api.Table) *tablesize.Size { return &tablesize.Size{Records: 1} }
+
 func (f *fake) Cluster() uint64        { return 1 }
 func (f *fake) ClusterTime() time.Time { return time.Now() }
 
@@ -229,7 +232,8 @@ var calls = []struct{ operation, body, answer string }{
 	{"BatchWriteItem", batchOf("1", "2", "5"), `{"UnprocessedItems":{"orders":[{"DeleteRequest":{"Key":` + key("2") + `}}]}}`},
 	{"BatchWriteItem", batchOf("2"), "ThrottlingException"},
 	{"BatchWriteItem", batchOf("1", "2", "4", "3"), "InternalServerError"},
-	{"BatchWriteItem", batchOf("1", "4"), "ConditionalCheckFailedException"},
+	{"BatchWriteItem", batchOf("1", "4"), `{"UnprocessedItems":{"orders":[{"DeleteRequest":{"Key":` + key("4") + `}}]}}`},
+	{"BatchWriteItem", batchOf("2", "4", "5"), "ConditionalCheckFailedException"},
 	{"BatchGetItem", `{"RequestItems":{"orders":{"ConsistentRead":true,"Keys":[` + key("1") + `,` + key("2") + `,` + key("5") + `]}}}`,
 		`{"Responses":{"orders":[` + key("1") + `]},"UnprocessedKeys":{"orders":{"Keys":[` + key("2") + `],"ConsistentRead":true}}}`},
 }

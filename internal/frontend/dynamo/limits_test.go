@@ -58,3 +58,14 @@ func TestAReplyThatOutgrowsItsCallersMemoryIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLongestFilterSearchesTheLargestItem(t *testing.T) {
+	f, w := newFake(t), httptest.NewRecorder()
+	f.item = f.item.With("b", record.Text(strings.Repeat("x", 400_000)+"z"))
+	body := `{"TableName":"orders","Select":"COUNT","ExpressionAttributeValues":{":y":{"S":"y"},":z":{"S":"z"}},` +
+		`"FilterExpression":"` + strings.Repeat("contains(b,:y) OR ", 149) + `contains(b,:z)"}`
+	Serve(t.Context(), f, make(limits.Turns, 1), w, newCall(t.Context(), "Scan"), []byte(body), func() {})
+	if !strings.Contains(w.Body.String(), `"Count":1`) {
+		t.Errorf("got %s", w.Body)
+	}
+}

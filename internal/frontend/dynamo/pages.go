@@ -24,6 +24,9 @@ import (
 
 const pageBytes = 1 << 20
 
+// A long filter may pass over its rows many times, so it takes turns as if they were larger.
+const filterBytesPerPass = 64
+
 // paging is what Query and Scan share.
 type paging struct {
 	onTable
@@ -233,7 +236,11 @@ func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 			pg.lag = part.lag
 		}
 		var full bool
-		c.turns.Do(sizeOf(part.records), func() { full, err = pg.add(r, part.records, limit) })
+		size := sizeOf(part.records) * (1 + r.filter.SizeVT()/filterBytesPerPass)
+		if r.filter != nil {
+			pg.evaluator.Pause = func() { c.turns.Yield(size) }
+		}
+		c.turns.Do(size, func() { full, err = pg.add(r, part.records, limit) })
 		if full || err != nil {
 			return pg, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -65,7 +66,7 @@ func (c *call) deleteTable(r *onTable) error {
 		return err
 	}
 	drop := &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.Name}}
-	if labelled(t.Labels).get(protectionLabel) == "true" {
+	if schema.IsProtected(t.Table) {
 		return c.forgo(drop, invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first."))
 	}
 	if err := c.alter(drop); err != nil {
@@ -147,6 +148,7 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if create := u.index.GetCreateIndex(); create != nil {
 		takeNamesAsPlain(t.Key, create.Definition, c.backend.Format())
 	}
+	defer c.outlastCaller()()
 	// The index goes first, since it is the one that the catalog may refuse.
 	if err == nil && u.index != nil {
 		err = c.alter(u.index)

@@ -19,3 +19,11 @@ func (t Turns) Do(size int, work func()) {
 	}
 	work()
 }
+
+// Yield is for work that Do runs with this size. It lets those that wait go first.
+func (t Turns) Yield(size int) {
+	if size > LargeMessage && t != nil {
+		<-t
+		t <- struct{}{}
+	}
+}

@@ -28,6 +28,8 @@ const (
 	MaxWork = 1 << 19
 	// bytesPerStep is how many bytes are copied or compared as they are in one step.
 	bytesPerStep = 32
+	// maxPauses lets the longest filter of DynamoDB's protocol search the longest text in each of its terms.
+	maxPauses = 32
 )
 
 // Evaluator evaluates trees, one at a time. Its zero value is ready.
@@ -37,18 +39,26 @@ type Evaluator struct {
 	// Format is the cluster's data format, or 0 for the newest. A tree means what it does to the release of
 	// that format, since its result would otherwise depend on which node leads the record's shard.
 	Format uint32
+	// Pause is for a caller that holds no lane. Unless it is nil, a record may take maxPauses times MaxWork more, and it is called
+	// before each MaxWork of that.
+	Pause func()
 
-	doc   record.Doc
-	limit int
+	doc    record.Doc
+	limit  int
+	pauses int
 }
 
 func (e *Evaluator) hasFormat5() bool { return !version.Lacks(e.Format, version.Format5) }
 
-func (e *Evaluator) begin(doc record.Doc) { e.doc, e.limit = doc, e.Work+MaxWork+len(doc) }
+func (e *Evaluator) begin(doc record.Doc) { e.doc, e.limit, e.pauses = doc, e.Work+MaxWork+len(doc), 0 }
 
 // spend reports whether the work may be done. Once it may not, results mean nothing, and end says so.
 func (e *Evaluator) spend(steps int) bool {
 	e.Work += steps
+	for ; e.Work > e.limit && e.Pause != nil && e.pauses < maxPauses; e.pauses++ {
+		e.Pause()
+		e.limit += MaxWork
+	}
 	return e.Work <= e.limit
 }
 

@@ -37,7 +37,20 @@ func ScanSpanAt(table *api.Table, hash uint64) *api.HashSpan {
 	if table.CreatedShards > 0 {
 		return SegmentAt(hash, table.CreatedShards)
 	}
-	at := topology.Locate(table.Ranges, hash)
+	return spanOfRange(table, topology.Locate(table.Ranges, hash))
+}
+
+// SpanOf returns the hashes of a base shard, or nil if it is not among the table's ranges.
+func SpanOf(table *api.Table, shard api.ShardID) *api.HashSpan {
+	for at, r := range table.Ranges {
+		if r.Shard == shard {
+			return spanOfRange(table, at)
+		}
+	}
+	return nil
+}
+
+func spanOfRange(table *api.Table, at int) *api.HashSpan {
 	span := &api.HashSpan{First: table.Ranges[at].Start, Last: math.MaxUint64}
 	if at+1 < len(table.Ranges) {
 		span.Last = table.Ranges[at+1].Start - 1

@@ -23,3 +23,14 @@ func RestoredLabels(labels []*api.Label, nowMs int64) []*api.Label {
 	}
 	return labels
 }
+
+// StreamShards returns into how many equal segments a table's stream divides its feed, or 0 if it has none.
+func StreamShards(t *api.Table) uint32 {
+	for _, label := range t.Labels {
+		if words := strings.Fields(label.Value); label.Name == StreamLabel && len(words) > 1 {
+			shards, _ := strconv.ParseUint(words[1], 10, 8) // Any admin can set the label, so the number is bounded.
+			return uint32(shards)
+		}
+	}
+	return 0
+}

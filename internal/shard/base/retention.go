@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -56,12 +57,11 @@ func (r *retainer) tick(now time.Duration) {
 	// second call.
 	throughUs := max(l.term.AgreedTime().Add(-keep-keep/8-2*interval).UnixMicro(), captured.LowestFloor(s))
 	d := &captured.Drop{ThroughUs: throughUs, LimitUs: l.horizon(), Table: l.table}
-	for _, f := range s.LowerFloors {
-		d.LowerFloors = append(d.LowerFloors, f.CloneVT())
-	}
+	var segments uint32
 	if l.hasFormat5() {
-		d.Trimmed = captured.Trimmed(s)
+		d.Trimmed, segments = captured.Trimmed(s), schema.StreamShards(l.table)
 	}
+	d.LowerFloors = captured.Divided(s, schema.SpanOf(l.table, l.id), segments)
 	if s.Bytes > retention.MaxShardBytes {
 		d.Excess = s.Bytes - retention.MaxShardBytes + min(retention.MaxShardBytes/8, captured.MaxDropBytes)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 func TestAChangeForOneTableNeverReachesTheNextOfItsName(t *testing.T) {
@@ -46,4 +47,17 @@ func TestOnlyTheIndexesThatComeWithATableAreMarkedSo(t *testing.T) {
 			t.Errorf("whether %s came with its table is given as %v", x.Name, x.WithTable)
 		}
 	}
+}
+
+func TestAProtectedTableIsNotDropped(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createTable("orders", 2))
+	protect := func(value string) {
+		labels := &api.SetLabels{Table: "orders", Set: []*api.Label{{Name: schema.ProtectionLabel, Value: value}}}
+		w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_SetLabels{SetLabels: labels}}))
+	}
+	protect("true")
+	w.refused(w.ask(w.dropTable("orders")).Error, api.Error_INVALID)
+	protect("false")
+	w.do(w.dropTable("orders"))
 }

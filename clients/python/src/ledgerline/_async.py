@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import functools
-import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Concatenate, ParamSpec, cast
@@ -19,6 +18,7 @@ from ._steps import Exchange, Pause, Response, Steps, T
 from ._table import TableCalls
 from ._transactions import transact, transact_get
 from ._transport import time_spent
+from ._trust import TLS, Trust
 from ._writes import Fields, Write
 
 P = ParamSpec("P")
@@ -42,12 +42,13 @@ class AsyncClient(ClientCalls):
         timeout: float = 5.0,
         # tls encrypts, and lets the caller show credentials. The gain was not measured. It is off since a cluster
         # without certificates speaks no TLS. Turn it on whenever the nodes have --certs. See journal/cluster/access.md.
-        tls: ssl.SSLContext | None = None,
+        tls: TLS | None = None,
         api_key: str | None = None,
         cluster: str | None = None,
     ) -> None:
         super().__init__(addresses, timeout, tls is not None, api_key, cluster)
-        self._tls = tls
+        self._trust = Trust(tls)
+        self._tls = self._trust.context
         # A connection has one user at a time, and is idle only once its last reply has been read whole.
         self._idle: dict[str, list[_streams.Connection]] = {}
         self._turns = asyncio.Semaphore(_MAX_CONNECTIONS)
@@ -124,7 +125,7 @@ class AsyncClient(ClientCalls):
             await asyncio.sleep(step.seconds)
             return None
         idle = self._idle.setdefault(step.address, [])
-        reader, writer = idle.pop() if idle else await self._connect(step)
+        reader, writer = await self._connect(step, idle)
         try:
             writer.write(_http.request(step))
             response, reusable = await _streams.response(reader, writer, step)
@@ -141,12 +142,24 @@ class AsyncClient(ClientCalls):
             writer.transport.abort()
         return response
 
-    async def _connect(self, step: Exchange) -> _streams.Connection:
+    async def _connect(self, step: Exchange, idle: list[_streams.Connection]) -> _streams.Connection:
+        while idle:
+            if not self._closes_as_revoked(connection := idle.pop()):
+                return connection
         host, port = _http.host_and_port(step.address, self._tls is not None)
         try:
-            return await _streams.connect(host, port, self._tls, step.seconds)
+            connection = await _streams.connect(host, port, self._tls, step.seconds)
         except OSError as cause:
             raise Unavailable(f"cannot reach {step.address}: {cause!r}") from cause
+        if self._closes_as_revoked(connection):
+            raise Unavailable(f"the certificate of {step.address} has been revoked")
+        return connection
+
+    def _closes_as_revoked(self, connection: _streams.Connection) -> bool:
+        _, writer = connection
+        if refused := not writer.is_closing() and self._trust.refuses(writer.get_extra_info("ssl_object")):
+            writer.transport.abort()
+        return refused
 
 
 def _close(connections: list[_streams.Connection]) -> None:

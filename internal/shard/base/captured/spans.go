@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -122,6 +123,24 @@ func floorsOf(s *wire.Captured, to *api.HashSpan) (floors []*wire.Floor) {
 		}
 	}
 	add(to.Last, s.FloorUs, Trimmed(s))
+	return floors
+}
+
+// Divided returns copies of the lower floors of a shard that has some hashes, cut at the bounds of so many segments.
+// What is trimmed of a busy segment then says nothing of a quiet one, whose reader has missed nothing.
+func Divided(s *wire.Captured, own *api.HashSpan, segments uint32) (floors []*wire.Floor) {
+	for i := range segments {
+		if part := Overlap(own, schema.Segment(i, segments)); part != nil {
+			floors = append(floors, floorsOf(s, part)...)
+		}
+	}
+	if len(floors) > 1 && len(floors) <= maxLowerFloors {
+		return floors
+	}
+	floors = nil
+	for _, f := range s.LowerFloors {
+		floors = append(floors, f.CloneVT())
+	}
 	return floors
 }
 

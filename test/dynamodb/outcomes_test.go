@@ -1,0 +1,47 @@
+package dynamodb_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+)
+
+func (r *rig) failedBatch(t *testing.T) {
+	r.putAll(item{"pk": s("owner"), "sk": n(0), "email": s("taken@example.com")})
+	other := item{"pk": s("rival"), "sk": n(1)} // It shares the duplicate's shard, which is then known to have answered.
+	written, err := r.BatchWriteItem(t.Context(), &dynamodb.BatchWriteItemInput{RequestItems: map[string][]types.WriteRequest{"shop": {
+		{PutRequest: &types.PutRequest{Item: other}},
+		{PutRequest: &types.PutRequest{Item: item{"pk": s("rival"), "sk": n(0), "email": s("taken@example.com")}}},
+	}}})
+	if err != nil || len(written.UnprocessedItems["shop"]) == 0 {
+		t.Fatalf("got %+v and %v", written, err)
+	}
+	for err == nil {
+		written, err = r.BatchWriteItem(t.Context(), &dynamodb.BatchWriteItemInput{RequestItems: written.UnprocessedItems})
+	}
+	wantCode(t, err, "ConditionalCheckFailedException")
+	if must(r.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: new("shop"), Key: other})).Item == nil {
+		t.Error("the item that was processed is missing")
+	}
+}
+
+func (r *rig) itemCount(t *testing.T) {
+	r.putAll(item{"pk": s("counted"), "sk": n(0)}, item{"pk": s("counted"), "sk": n(1), "email": s("counted@example.com")})
+	reader := signedBy(r.credentials(t, "counter", "shop:read"))
+	scanned := func(index *string) int64 {
+		return int64(must(r.Scan(t.Context(), &dynamodb.ScanInput{TableName: new("shop"), IndexName: index})).Count)
+	}
+	for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		table := must(r.DescribeTable(t.Context(), &dynamodb.DescribeTableInput{TableName: new("shop")}, reader)).Table
+		emails := table.GlobalSecondaryIndexes[0]
+		got, want := [2]int64{aws.ToInt64(table.ItemCount), aws.ToInt64(emails.ItemCount)}, [2]int64{scanned(nil), scanned(emails.IndexName)}
+		if got == want {
+			return
+		} else if time.Now().After(end) {
+			t.Fatalf("the table and its index are described with %v items, and have %v", got, want)
+		}
+	}
+}

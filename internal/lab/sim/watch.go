@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -111,7 +112,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
 		if r := p.resharding; r != nil {
-			options.PullRows, options.MinDirtyCommits = r.rowsPerPull(), r.dirtyCommits
+			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
 		}
 		w.Machine = base.Open(id, space, state, options)
 	case api.Shard_INDEX:
@@ -205,15 +206,14 @@ func (w *watched) Rows() uint64 {
 	return 0
 }
 
-func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
 	machine, can := w.Machine.(shard.Testifier)
 	if !can {
-		return nil, false
+		return nil
 	}
-	for i, command := range unapplied {
-		unapplied[i] = bytes.TrimSuffix(command, nextField)
-	}
-	return machine.Testify(to, question, unapplied)
+	return machine.Testify(to, question, func(yield func([]byte) bool) {
+		unapplied(func(command []byte) bool { return yield(bytes.TrimSuffix(command, nextField)) })
+	})
 }
 
 func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {

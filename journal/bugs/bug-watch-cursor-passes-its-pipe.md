@@ -10,8 +10,7 @@ empty pipe would have lost a buffered reader's lines, and refusing pipes would h
 after more than a second over a page's last line still loses that line, and one that only hands lines on can lose more.
 No pipe can tell either, so `--exec` waits for a command's success.
 
-**Test.** `TestNoLineThatAReaderHasYetToDealWithPassesForSafe`, which is of a new package, and so was not run on the old
-code.
+**Test.** The first was of a new package, and so was not run on the old code.
 
 **Cost.** With `--cursor-file` and a pipe, the reader's pace bounds the command's, and `--exit` ends up to a second
 later. Outside Linux that pairing is refused.
@@ -21,7 +20,7 @@ later. Outside Linux that pairing is refused.
 The wait of a second still lost a line whenever the feed fell quiet and the reader died over that line later. The cursor cannot
 just stay behind the line, since it would expire on a quiet feed. So the line is now saved beside the cursor before that passes
 it, removed when the reader comes back for more, and otherwise printed first by the next run.
-`TestALineThatMayNotHaveBeenDealtWithIsDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
+`TestLinesThatMayNotHaveBeenDealtWithAreDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
 more syncs for each quiet time. [Two cases are left](left-in-queries-and-feeds.md).
 
 ## Longer pipelines

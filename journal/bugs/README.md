@@ -432,4 +432,16 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)
 - [A restore of two dropped tables lacked the last writes of the second](bug-restore-of-two-dropped-tables.md)
 - [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)
+- [A failed `BatchWriteItem` had made its other writes](bug-failed-batch-has-made-its-other-writes.md)
+- [`ItemCount` was always 0](bug-item-count-is-always-0.md)
+- [`UpdateTable` was left half made when its caller hung up](bug-update-table-is-left-half-made.md)
+- [Our own drop ignored deletion protection](bug-native-drop-ignores-deletion-protection.md)
+- [A long filter and one large item failed a whole `Scan`](bug-long-filter-fails-a-scan.md)
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
+- [A count during an upgrade looked exact](bug-count-in-an-upgrade-looks-exact.md)
+- [A list of partial transactions looked complete](bug-list-of-partial-transactions-looks-complete.md)
+- [A list of duplicates could have a holder twice](bug-duplicate-lists-a-holder-twice.md)
+- [Results never expired while leaders changed more than once a minute](bug-results-never-expire-under-short-terms.md)
+- [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
+- [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
+- [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)

@@ -56,6 +56,7 @@ func TestAMergeThatWaitsForOneParentTakesWritesToTheOthers(t *testing.T) {
 	xfail.Known(t, "a merge waits for one parent", s.put("bob", `"n":1`).failsWithin(timeout))
 }
 
+<<<<<<< HEAD
 // The quiet segment's reader has seen all its records, so it would miss nothing by going on.
 func TestAQuietSegmentKeepsItsLastSequenceNumberOnTheShardOfABusyOne(t *testing.T) {
 	s := begin(t)
@@ -71,4 +72,21 @@ func TestAQuietSegmentKeepsItsLastSequenceNumberOnTheShardOfABusyOne(t *testing.
 	_, refused := quiet.Resume(t.Context(), last, false)
 	s.expect(refused == nil || codeOf(refused) == api.Error_CURSOR_EXPIRED, "a resume got %v", refused)
 	xfail.Known(t, "a quiet stream shard shares the trimmed rank of its table's shard", refused)
+=======
+func TestAUniqueRebuildServesTheValuesThatAreNotShared(t *testing.T) {
+	s, x := annSignedUp(t)
+	s.signUp("cat", "c@x").succeeds()
+	restore := s.home("ann").BackUp()
+	s.signUp("ann", "b@x").succeeds()
+	s.signUp("bob", "a@x").succeeds()
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	s.Run(time.Minute)
+	var waits error
+	if report := x.shard().Report().Index; !report.Covered {
+		waits = fmt.Errorf("it waits for %v to be mended", report.Duplicates)
+	}
+	xfail.Known(t, "one shared value keeps a rebuilt unique index from serving", waits)
+>>>>>>> next
 }

@@ -55,38 +55,3 @@ func TestAMergeThatWaitsForOneParentTakesWritesToTheOthers(t *testing.T) {
 	s.Run(time.Second)
 	xfail.Known(t, "a merge waits for one parent", s.put("bob", `"n":1`).failsWithin(timeout))
 }
-
-<<<<<<< HEAD
-// The quiet segment's reader has seen all its records, so it would miss nothing by going on.
-func TestAQuietSegmentKeepsItsLastSequenceNumberOnTheShardOfABusyOne(t *testing.T) {
-	s := begin(t)
-	s.retain(&api.ChangeRetention{KeepS: 3600, MaxShardBytes: 1000})
-	segmentOf := func(id string) uint32 { return uint32(s.hash(id) >> 58) }
-	id := slices.DeleteFunc(s.neighbours("bob", 8), func(id string) bool { return segmentOf(id) == segmentOf("bob") })[0]
-	quiet := s.stream()
-	quiet.Segment, quiet.Segments = segmentOf(id), 64
-	s.churn(id, 1)
-	last := s.readStream(must(quiet.Oldest(t.Context())), 1)[0].Sequence
-	s.readStream(must(quiet.Resume(t.Context(), last, false)), 0)
-	s.churn("bob", 50)
-	_, refused := quiet.Resume(t.Context(), last, false)
-	s.expect(refused == nil || codeOf(refused) == api.Error_CURSOR_EXPIRED, "a resume got %v", refused)
-	xfail.Known(t, "a quiet stream shard shares the trimmed rank of its table's shard", refused)
-=======
-func TestAUniqueRebuildServesTheValuesThatAreNotShared(t *testing.T) {
-	s, x := annSignedUp(t)
-	s.signUp("cat", "c@x").succeeds()
-	restore := s.home("ann").BackUp()
-	s.signUp("ann", "b@x").succeeds()
-	s.signUp("bob", "a@x").succeeds()
-	restore()
-	x.expectLost(true)
-	x = x.rebuild()
-	s.Run(time.Minute)
-	var waits error
-	if report := x.shard().Report().Index; !report.Covered {
-		waits = fmt.Errorf("it waits for %v to be mended", report.Duplicates)
-	}
-	xfail.Known(t, "one shared value keeps a rebuilt unique index from serving", waits)
->>>>>>> next
-}

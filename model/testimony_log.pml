@@ -18,6 +18,7 @@ bool atStake;  /* the value may have been taken since the build began, here or a
 
 /* What the replica makes of its state and of the commands after that. */
 bool knowsBuild, named, silent;
+bool childrenAsked;  /* they then name what was taken there */
 
 /* The asker may know a later version than the log's, in which the build is under way, unless the log has removed it. */
 #define laterVersionBuilds (!began || building)
@@ -27,7 +28,7 @@ inline apply() {
   :: command == takes -> atStake = atStake || began
   :: command == adds -> began = true; building = true
   :: command == removes -> building = false
-  :: command == fences -> fenced = true; atStake = true
+  :: command == fences -> fenced = true; atStake = atStake || !childrenAsked
   :: else
   fi
 }
@@ -42,7 +43,7 @@ inline read() {
   :: command == removes -> silent = true
 #endif
 #ifndef NO_RANGE_CHECK
-  :: command == fences -> silent = true
+  :: command == fences -> silent = silent || !childrenAsked
 #endif
 #ifdef NO_VERSION_CHECK
   :: command == olderWithBuild -> knowsBuild = true
@@ -55,6 +56,10 @@ init {
   mtype command;
   byte length, applied;
   select (applied : 0 .. 5);
+  if
+  :: childrenAsked = true
+  :: skip
+  fi;
   do
   :: length < 5 ->
      if
@@ -70,7 +75,7 @@ init {
      apply();
      named = named || command == takes && building;
      if
-     :: length <= applied -> knowsBuild = building; silent = fenced; named = named && building
+     :: length <= applied -> knowsBuild = building; silent = fenced && !childrenAsked; named = named && building
      :: else -> read()
      fi;
 #ifdef NO_BUILD_CHECK
@@ -78,7 +83,7 @@ init {
 #endif
      if
      :: (knowsBuild || laterVersionBuilds) && !silent -> assert(named || !atStake)
-     :: else -> assert(began && !building || fenced)
+     :: else -> assert(began && !building || fenced && !childrenAsked)
      fi
   :: else -> break
   od

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -205,4 +206,25 @@ func TestSignUpsGoOnThoughATestimonyTakesSeveralParts(t *testing.T) {
 	w.putBack(snapshots)
 	w.stallByPowerCut()
 	w.takesOnlyNewValues()
+}
+
+// The parent of a split stalls just after its cutover. The index returns on snapshots from before that, and so has
+// forgotten a sign-up at a child.
+func TestSignUpsGoOnBesideAParentThatStallsAtItsCutover(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		w := newSignUps(t, seed)
+		step := func() *api.ReshardStep { return topology.ParentIn(w.view.TableNamed(users), w.shardOf(w.first)) }
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: users, Shards: 18}}}, nil)
+		w.await("the step", func() bool { return step() != nil })
+		snapshots := w.copyDisks(w.index)
+		w.await("its cutover", func() bool { return step().GetCutover() != 0 })
+		if !w.signsUp(w.first, "ada") {
+			w.fail("the first sign-up fails")
+		}
+		w.putBack(snapshots)
+		w.stallByPowerCut()
+		w.table = w.view.TableNamed(users)
+		w.takesOnlyNewValues()
+	}
 }

@@ -22,7 +22,7 @@ func (r *replica) testify(req *shard.Request) {
 		return
 	}
 	dark := r.darkNodes()
-	if len(dark) == 0 {
+	if len(dark) == 0 && len(req.GetTestify().Children) == 0 {
 		return
 	}
 	unlogged, known := r.valuesOfAttempts(req)

@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -14,7 +15,7 @@ import (
 // model/testimony_log.pml checks which definitions it may read past.
 func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
 	b, feed := m.build(q.Build), &wire.Feed{}
-	if m.fenced {
+	if m.fenced && !m.leavesRecordsInSight(m.table, q) {
 		return nil
 	}
 	if b != nil {
@@ -38,7 +39,7 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied iter.Seq[[]
 		var c wire.BaseCommand
 		// A power cut can set the applied state back to before a recent definition. That changes no record, and every
 		// change from the build's start on has its mutations. So the testimony is the same as if it had been applied.
-		if wire.MustDecode(&c, command); m.stillServesBy(c.Define) {
+		if wire.MustDecode(&c, command); m.leavesRecordsInSight(c.Define, q) {
 			if c.Define.Version > version {
 				hasBuild := kept(topology.Build(c.Define, q.Build))
 				if knowsBuild && !hasBuild {
@@ -48,7 +49,13 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied iter.Seq[[]
 			}
 			continue
 		}
-		// Any other kind of command, such as a fence, may lead to values that this log does not show. A load comes
+		if c.Fill != nil { // A child takes the oldest of its parents' last definitions.
+			if last := c.Fill.GetTo().GetFinal().GetTable(); last != nil && (version == 0 || last.Version < version) {
+				knowsBuild, version = kept(topology.Build(last, q.Build)), last.Version
+			}
+			continue
+		}
+		// Any other kind of command, such as an unforeseen fence, may lead to values that this log does not show. A load comes
 		// before the table's first build.
 		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !c.Reconciled && c.Load == nil && !isUpkeep(&c) {
 			return nil
@@ -58,8 +65,8 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied iter.Seq[[]
 		list(c.Txn.GetCommit().GetChange().GetMutations())
 	}
 	// A build is removed for good. So a log that lacks one which a later version has is from before it began, and the
-	// build's scan will bring its values.
-	if !knowsBuild && version >= q.BuildingIn {
+	// build's scan will bring its values. A log without any definition has taken no write.
+	if !knowsBuild && version >= max(q.BuildingIn, 1) {
 		return nil
 	}
 	return said
@@ -87,9 +94,12 @@ func appendTaken(values [][]byte, mutations []*wire.Mutation, index api.ShardID)
 	return values
 }
 
-// stillServesBy reports whether a definition, which may be nil, leaves this shard its records.
-func (m *machine) stillServesBy(table *api.Table) bool {
-	return table != nil && !table.Dropping && topology.Has(table.Ranges, m.id)
+// leavesRecordsInSight reports whether a definition, which may be nil, leaves this shard its records, or gives them to
+// children that are asked too.
+func (m *machine) leavesRecordsInSight(table *api.Table, q *wire.Testify) bool {
+	children := topology.ParentIn(table, m.id).GetChildren()
+	asked := len(children) > 0 && slices.EqualFunc(children, q.Children, (*api.Range).EqualVT)
+	return table != nil && !table.Dropping && (topology.Has(table.Ranges, m.id) || asked)
 }
 
 // isUpkeep reports whether a command changes no record, and nothing that a request is judged by.

@@ -1,6 +1,7 @@
 package unique
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 // model/testimony.pml checks this.
 //
 // A source that has a leader may hold branches of transactions whose homes are stalled. It lists their values likewise.
+//
+// A source that stalls at its cutover keeps this shard from following that. Its children may have served all the same,
+// before this shard was set back. So all replicas of that step's parents and children testify, stalled or not.
 
 // askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
 const askInterval = 500 * time.Millisecond
@@ -37,6 +41,8 @@ type inquest struct {
 	unsettled map[string]bool
 	// heard has, for a replica that testifies in parts, the LSN up to which it has listed its changes.
 	heard map[shard.Address]api.LSN
+	// steps has the cutovers that the catalog has made while the inquest was open. Their children count as sources.
+	steps []*api.ReshardStep
 }
 
 // MayLack reports whether the shard may have forgotten a holder of a value.
@@ -59,31 +65,63 @@ func (w *Witness) tickInquest() {
 	if q := w.inquest; q == nil || w.term.MayHaveForgotten(q.vector) || !sameRanges(q.ranges, ranges) {
 		w.inquest = &inquest{id: w.term.Rand().Uint64(), vector: w.term.CrashVector(), ranges: ranges, askAt: now + askInterval}
 	}
-	// A shard that has yet to follow a split or a merge may have forgotten claims of the children too.
 	q := w.inquest
-	if now < q.askAt || !sameRanges(ranges, view.Table(w.state.Table.Id).GetRanges()) {
+	if now < q.askAt {
+		return
+	}
+	steps, known := stepsSince(ranges, view.Table(w.state.Table.Id))
+	if !known || len(steps) > 0 && version.Lacks(view.Format, version.Format5) {
 		return
 	}
 	if q.askAt = now + askInterval; q.open == nil {
 		w.openInquest(q)
 	}
-	for _, source := range ranges {
-		if q.open[source.Shard] == nil {
-			continue
+	for _, step := range steps {
+		q.extendTo(step)
+	}
+	for _, source := range slices.Sorted(maps.Keys(q.open)) {
+		for _, m := range view.Shard(source).GetMembers() {
+			w.ask(q, shard.Address{Node: m.Node, Shard: source})
 		}
-		for _, m := range view.Shard(source.Shard).GetMembers() {
-			w.ask(q, shard.Address{Node: m.Node, Shard: source.Shard})
+	}
+}
+
+// stepsSince returns the cutovers that lead from some ranges to a table's present ones, if the table still lists them all.
+func stepsSince(ranges []*api.Range, table *api.Table) (steps []*api.ReshardStep, known bool) {
+	isOther := func(parent *api.Range) bool { return !topology.Has(ranges, parent.Shard) }
+	for _, step := range table.GetSteps() {
+		if step.Cutover != 0 && !slices.ContainsFunc(step.Parents, isOther) {
+			steps, ranges = append(steps, step), topology.CutOver(ranges, step)
 		}
+	}
+	return steps, sameRanges(ranges, table.GetRanges())
+}
+
+// extendTo has an open inquest await a step's children too.
+func (q *inquest) extendTo(step *api.ReshardStep) {
+	if len(q.open) == 0 || slices.ContainsFunc(q.steps, func(s *api.ReshardStep) bool { return sameRanges(s.Children, step.Children) }) {
+		return
+	}
+	q.steps = append(q.steps, step)
+	for _, child := range step.Children {
+		q.open[child.Shard] = map[api.NodeID]bool{}
 	}
 }
 
 // ask has a replica testify to what neither the shard nor the inquest has of it yet.
 func (w *Witness) ask(q *inquest, replica shard.Address) {
-	position, isSource := w.state.Source(replica.Shard)
-	if !isSource {
+	if !sameRanges(q.ranges, w.state.Table.Ranges) { // The next tick begins another inquest.
 		return
 	}
-	question := &wire.Testify{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: max(w.state.Checkpoint(position), q.heard[replica])}
+	question := &wire.Testify{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: q.heard[replica]}
+	if position, isSource := w.state.Source(replica.Shard); isSource {
+		question.Checkpoint = max(question.Checkpoint, w.state.Checkpoint(position))
+	}
+	for _, step := range q.steps {
+		if topology.Has(step.Parents, replica.Shard) || topology.Has(step.Children, replica.Shard) {
+			question.Children = step.Children
+		}
+	}
 	view := w.term.View()
 	table := view.Table(w.state.Table.Id)
 	if x := topology.Build(table, question.Build); x != nil && x.State == api.Index_BUILDING && !version.Lacks(view.Format, version.Format5) {

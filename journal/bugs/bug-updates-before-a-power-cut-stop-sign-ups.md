@@ -14,7 +14,8 @@
 | Over 8 MiB that is logged and not applied | It reads all of it, 8 MiB at a time. |
 | An unapplied `Reconciled` or `Load` | It reads past them. The first changes no record, and the second comes before any build. |
 | No definition yet with a build that is under way | It testifies, since the build's scan will bring its values. This needs format 5. |
+| A fence, since it stalled at the cutover of a split | The index asks all replicas of that step's parents and children, and a parent testifies if its children are asked too. A child reads past what it has pulled. This needs format 5. |
 
 Reading the whole change log in one answer was rejected: up to 256 MiB would hold up a lane, twice a second.
 
-**Tests.** `TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex` was the expected failure. `TestSignUpsGoOnThoughATestimonyTakesSeveralParts` plays the whole story, and `TestWhichLoggedDefinitionsATestimonyReadsPast` the last two rows. The second row has no test of its own.
+**Tests.** `TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex` was the expected failure. `TestSignUpsGoOnThoughATestimonyTakesSeveralParts` plays the whole story, and `TestWhichLoggedDefinitionsATestimonyReadsPast` the third and fourth rows. `TestSignUpsGoOnBesideAParentThatStallsAtItsCutover` has the last, and `model/testimony_log.pml` the rule for a fence. The second row has no test of its own.

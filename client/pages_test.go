@@ -217,3 +217,26 @@ func TestABulkWriteBeginsWithFewGroupsAtOnce(t *testing.T) {
 		t.Errorf("%d groups were sent at once", len(groups))
 	}
 }
+
+// The shard's answers take longer than the client's timeout, as on a slow link.
+func TestAWatchGivesSlowAnswersMoreTime(t *testing.T) {
+	t.Parallel()
+	f := newFake(t)
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		if req.TimeoutMs <= 2000 {
+			return nil
+		}
+		to := req.Changes.From.CloneVT()
+		to.TimeUs = 1
+		return &api.NativeReply{Changes: &api.ShardChangesReply{To: to}}
+	}
+	c, err := Dial(t.Context(), Config{Addresses: []string{f.catalog.Nodes[0].Address}, Timeout: 2 * time.Second})
+	wantError(t, err, nil)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, err := range c.Table("t").Watch(ctx, Watch{}) {
+		wantError(t, err, nil)
+		break
+	}
+}

@@ -61,9 +61,7 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	for _, g := range groups {
 		calls.Go(func() error {
 			g.slots <- struct{}{}
-			send := sync.OnceValue(func() error { return b.sendGroup(ctx, g) })
-			_ = d.groups.Do(ctx, func(context.Context) error { return send() })
-			_ = send() // If the caller has left while the group waited for room, its writes get that as their results.
+			b.whenLinkHasRoom(ctx, g.bytes, func() error { return b.sendGroup(ctx, g) })
 			<-g.slots
 			return nil
 		})
@@ -72,14 +70,31 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	calls.SetLimit(bulkSingles)
 	for _, at := range alone {
 		calls.Go(func() error {
-			if !b.stopped() {
-				b.sendSingle(ctx, at, writes[at])
-			}
+			b.whenLinkHasRoom(ctx, writes[at].SizeVT(), func() error { return b.sendAlone(ctx, at) })
 			return nil
 		})
 	}
 	_ = calls.Wait()
 	return b.results
+}
+
+// whenLinkHasRoom calls send, which sends so many bytes and reports whether that has failed.
+func (b *bulkWriter) whenLinkHasRoom(ctx context.Context, bytes int, send func() error) {
+	send = sync.OnceValue(send)
+	_ = b.groups.DoHeavy(ctx, 1+(bytes-1)/api.MaxBulkBytes, func(context.Context) error { return send() })
+	_ = send() // If the caller has left during the wait for room, the writes get that as their results.
+}
+
+// sendAlone takes a write that suits no group, and returns an error if no shard has answered it.
+func (b *bulkWriter) sendAlone(ctx context.Context, at int) error {
+	if b.stopped() {
+		return nil
+	}
+	b.sendSingle(ctx, at, b.writes[at])
+	if err := b.results[at].Error; err.GetCode() == api.Error_UNAVAILABLE || err.GetCode() == api.Error_OUTCOME_UNKNOWN {
+		return err
+	}
+	return nil
 }
 
 // group returns the groups in an order in which the shards take turns, and the places of the writes that suit none.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -16,6 +17,8 @@ import (
 
 const (
 	maxChangesWait = time.Minute
+	// maxFeedCallTimeout is long enough for a page at 300 kbit/s.
+	maxFeedCallTimeout = time.Minute
 	// feedCallBytes is about what a call to one shard takes while it waits, most of it for its goroutine's stack.
 	feedCallBytes = 8 << 10
 	// A reader holds more than this only with one large transaction, which no limit on memory may keep out of its page.
@@ -34,6 +37,9 @@ type feedReader struct {
 	answers chan feedAnswer
 	// open counts the calls under way. charged is what a gateway's caller is paying for.
 	open, charged int
+	// longerTimeout is set once a call has been slow. On a slow link a page's answers would otherwise all come too
+	// late, and be asked for again behind themselves.
+	longerTimeout atomic.Int64
 }
 
 type feedAnswer struct {
@@ -211,11 +217,15 @@ func (r *feedReader) makeCalls(now time.Time) error {
 
 func (r *feedReader) askShard(ask *api.ShardChangesRequest) (_ *api.ShardChangesReply, err error) {
 	defer contain.Panic(contain.As(&err))
-	ctx, cancel := context.WithTimeout(r.life, r.config.Timeout+time.Duration(ask.WaitMs)*time.Millisecond)
+	began, timeout := time.Now(), max(r.config.Timeout, time.Duration(r.longerTimeout.Load()))
+	ctx, cancel := context.WithTimeout(r.life, timeout+time.Duration(ask.WaitMs)*time.Millisecond)
 	defer cancel()
 	k := r.newCall()
 	k.request.Changes = ask
 	reply, err := k.doAtSpan(ctx, changefeed.Span(ask.From), r.reader.Source)
+	if took := time.Since(began) - time.Duration(ask.WaitMs)*time.Millisecond; took > timeout/2 {
+		r.longerTimeout.Store(int64(min(4*took, maxFeedCallTimeout)))
+	}
 	return reply.GetChanges(), err
 }
 

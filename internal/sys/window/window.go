@@ -50,10 +50,16 @@ func NewSteady(floor int64) *Window {
 
 // Do makes a call once there is room. The call must have a timeout of its own, which the deadline of its context replaces.
 func (w *Window) Do(ctx context.Context, call func(context.Context) error) error {
+	return w.DoHeavy(ctx, 1, call)
+}
+
+// DoHeavy is Do for a call that carries as much as several others.
+func (w *Window) DoHeavy(ctx context.Context, weight int, call func(context.Context) error) error {
 	if err := w.next.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	part, _ := w.terms()
+	part = min(part*int64(weight), room)
 	err := w.room.Acquire(ctx, part)
 	if w.next.Release(1); err != nil {
 		return err
@@ -79,6 +85,9 @@ func (w *Window) terms() (part int64, timeout time.Duration) {
 func (w *Window) note(took time.Duration, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.floor > 0 {
+		took *= 2 // Its calls get no more time, so it keeps further from their timeouts.
+	}
 	switch {
 	case took < quick && err == nil, w.floor > 0 && err != nil:
 		w.width = min(w.width+1, maxWidth)

@@ -445,3 +445,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [A watch hardly advanced on a slow link](bug-watch-never-catches-up-on-a-slow-link.md)

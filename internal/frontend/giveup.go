@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -88,14 +89,47 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if err != nil {
 		return nil, err
 	}
-	told := survey(ctx, a.Server, view.Nodes(), func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
-		reply, err := peer.GiveUp(ctx, lost)
-		return reply, err == nil
-	})
-	recorded, err := a.askCatalog(ctx, giveUpTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+	if refusal := a.checkUnheard(b, lost); refusal != nil {
+		return nil, api.Errorf(api.Error_INVALID, "nothing was done, since %s, so it is not lost", refusal.Message)
+	}
+	told, recorded, err := a.order(ctx, view, lost)
+	if err != nil {
+		return nil, err
+	}
 	all := catalog.WithUnrecorded(view, lost, heard)
 	all.Replicas = append(all.Replicas, recorded.GetGivenUp()...)
-	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, all, damaged...), Recorded: err == nil}, nil
+	return &api.GiveUpReply{NodesTold: uint32(told), Risks: catalog.Risks(view, all, damaged...), Recorded: recorded != nil}, nil
+}
+
+// order tells the nodes and then the catalog, whose reply is nil if it is down. Each of them refuses if it has heard
+// a lost node, which may have started after the last probe. The tables' shards then keep that node's writes.
+func (a admin) order(ctx context.Context, view *topology.View, lost *wire.Lost) (int, *wire.CatalogReply, error) {
+	var returned atomic.Bool
+	note := func(err error) {
+		if err != nil && strings.Contains(err.Error(), api.GiveUpHeard) {
+			returned.Store(true)
+		}
+	}
+	// A lost node that has just returned hears nothing of itself, and so would not refuse.
+	others := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return slices.Contains(lost.Nodes, n.Id) })
+	told := survey(ctx, a.Server, others, func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
+		reply, err := peer.GiveUp(ctx, lost)
+		note(err)
+		return reply, err == nil
+	})
+	var recorded *wire.CatalogReply
+	if !returned.Load() {
+		reply, err := a.askCatalog(ctx, giveUpTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+		if note(err); err == nil {
+			recorded = cmp.Or(reply, &wire.CatalogReply{})
+		}
+	}
+	if returned.Load() {
+		return 0, nil, api.Errorf(api.Error_INVALID, "the give-up was broken off, since one of its nodes %s, and so is not lost. "+
+			"It may have taken effect for the catalog, and for those of its nodes that are still silent; see `ledgerline status`",
+			api.GiveUpHeard)
+	}
+	return len(told), recorded, nil
 }
 
 // Trail is for the cluster's operators, since an entry has keys of any table.

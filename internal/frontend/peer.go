@@ -96,6 +96,9 @@ func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error)
 	if err := p.refuseIfCopied(b); err != nil {
 		return nil, err
 	}
+	if err := p.checkUnheard(b, lost); err != nil {
+		return nil, err
+	}
 	p.Log.Warn("an operator has given up replicas", "of_nodes", lost.Nodes, "and", lost.Replicas)
 	b.Host.GiveUp(lost)
 	return &emptypb.Empty{}, nil

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The node would not know of any absence, and could serve beside another that was given up.
@@ -61,6 +62,27 @@ func TestAPauseOfTheWatchingNodeIsNoSilenceOfTheOthers(t *testing.T) {
 	if err := <-ended; !strings.Contains(fmt.Sprint(err), "is not lost") &&
 		!strings.Contains(fmt.Sprint(err), "nothing was done") { // A slow node was paused before its watch.
 		t.Errorf("the give-up of a node that runs ended with %v", err)
+	}
+}
+
+// The test sends the order itself, as a node does whose last probe came just before the two started.
+func TestTheOrderOfAGiveUpIsRefusedIfItsNodesHaveRunSinceTheLastProbe(t *testing.T) {
+	l := newLab(t, 3, 100, "--give-up-watch", "10m")
+	status := l.awaitStatus(healthy)
+	lost := &wire.Lost{Cluster: status.Cluster}
+	for _, n := range status.Nodes {
+		if n.Node.Name != l.Nodes()[a].Name {
+			lost.Nodes = append(lost.Nodes, n.Node.Id)
+		}
+	}
+	conn, err := grpc.NewClient(l.Nodes()[a].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	for _, when := range []string{"while they run", "once they have crashed again"} {
+		if _, err := wire.NewPeerClient(conn).GiveUp(t.Context(), lost); !strings.Contains(fmt.Sprint(err), api.GiveUpHeard) {
+			t.Fatalf("%s, the order ended with %v", when, err)
+		}
+		l.kill(b, c)
 	}
 }
 

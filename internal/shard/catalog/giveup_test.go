@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -375,5 +376,30 @@ func TestOfTwoGiveUpsAtOnceTheLaterHearsOfTheEarlier(t *testing.T) {
 	}
 	if !slices.ContainsFunc(slices.Concat(risks[2], risks[3]), func(r *api.Risk) bool { return r.Table == "orders" }) || len(risks[2]) > 0 && len(risks[3]) > 0 {
 		t.Errorf("the risks are %v", risks)
+	}
+}
+
+// The node starts at any moment around the order. It must not both hear that all is well, and be given up.
+func TestANodeThatReturnsAsItIsGivenUpIsNotConfirmedAndGivenUpToo(t *testing.T) {
+	order := &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{3}}}}
+	for _, returnsFirst := range []bool{true, false} {
+		w := worldWithOrders(t, 3)
+		w.machine.options.GiveUpSilence = api.GiveUpSilence(0)
+		w.nodes[2].stop()
+		if w.run(api.GiveUpWatch); returnsFirst {
+			w.nodes[2].start(w.rng.Uint64())
+			w.run(2 * shard.TickInterval)
+			w.nodes[2].stop()
+			w.run(time.Second)
+			w.refused(w.ask(order).Error, api.Error_INVALID)
+			continue
+		}
+		recorded := w.send(order)
+		var reply *wire.Reply
+		read := shard.NewRequest(&wire.Request{}, shard.Address{Node: 3}, w.now+time.Minute, func(r *wire.Reply) { reply = r })
+		w.leader.(*leader).read(read, w.view().Read()) // Its barrier has ended just ahead of the give-up's commit.
+		w.refused(reply.Error, api.Error_UNAVAILABLE)
+		w.until("the give-up", func() bool { return *recorded != nil })
+		w.must((*recorded).Error)
 	}
 }

@@ -36,6 +36,7 @@ func TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch(t *testing.T) {
 	}
 }
 
+// None of its partners hears it either, since they are stalled too.
 func TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {

@@ -13,6 +13,9 @@
  *
  * -DNO_SILENT_COPIES must fail. So must -DNO_AWAITING_ALL, the rule of version 0.1.0, which did without a few nodes
  * that were no members.
+ *
+ * With -DRETIRED the last node is given up and drained at the start, and is not awaited. For it, to have heard of the
+ * change means to hold writes that followed. -DNO_STAYING_EMPTY lets it return and take some, and must fail.
  */
 #ifndef M
 #define M 3
@@ -34,6 +37,9 @@ init {
   for (i : 0 .. M - 1) { if :: heard = heard | 1 << i :: skip fi }
   heard != 0;
   for (i : M .. N - 1) { if :: heard = heard | 1 << i :: skip fi }
+#if defined(RETIRED) && !defined(NO_STAYING_EMPTY)
+  heard = heard & ALL >> 1;
+#endif
 
   for (i : 0 .. N - 1) {
     if
@@ -48,6 +54,8 @@ init {
 
 #ifdef NO_AWAITING_ALL
   size(ALL & ~answers) <= 1 && (MEMBERS & ~answers) == 0;
+#elif defined(RETIRED)
+  (answers & ALL >> 1) == ALL >> 1;
 #else
   answers == ALL;
 #endif

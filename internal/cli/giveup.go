@@ -29,6 +29,7 @@ Indexes that no longer agree with their tables are rebuilt.
 In the second case, or if a disk is damaged or restored, ACKNOWLEDGED WRITES
 MAY BE LOST FOR GOOD. Bringing a node back, even for a minute, is always safer.
 A node that returns after it was given up is filled again from the others.
+If it has been drained meanwhile, as after --away-after, it needs an empty directory.
 
 The command first watches the nodes stay silent for 12.5 s, on top of its --timeout.
 A node that was off for that long asks before it serves again.`

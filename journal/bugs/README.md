@@ -434,3 +434,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
 - [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
+- [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)

@@ -8,7 +8,7 @@
 
 **Fix.** The canvass awaits every node that may know better (`catalog/agent/awaited.go`). A mark left by `adopt` would have kept power cuts as they were, but would not have covered snapshots.
 
-**A fix that we undid.** A node that is given up and holds nothing is awaited again at every power cut, until it is drained. We stopped awaiting it, which ended that outage. But `TestARestoredPairWaitsForAListedNodeThatHasLaterWrites` then failed: the node returns and takes writes, and the others are restored to when it was empty. With snapshots, their disks are the same bytes as after a plain power cut, so no rule can tell the two apart, and waiting saves those writes. Draining the node unasked would have the same risk under another name. The wait stays, as a case of `TestAConnectedMajorityDoesNotWait`.
+**A fix that we undid.** A node that is given up and holds nothing is awaited again at every power cut, until it is drained. We stopped awaiting it, which ended that outage. But `TestARestoredPairWaitsForAListedNodeThatHasLaterWrites` then failed: the node returns and takes writes, and the others are restored to when it was empty. With snapshots, their disks are the same bytes as after a plain power cut, so no rule can tell the two apart, and waiting saves those writes. Draining the node unasked would have the same risk under another name. [A drain for good](bug-given-up-empty-node-is-awaited.md) has no such risk, and came later.
 
 **Cost.** One machine that does not come back from a power cut of the catalog's machines stops every shard until one `give-up`, in a cluster of any size.
 

@@ -48,10 +48,10 @@ func TestAConnectedMajorityDoesNotWait(t *testing.T) {
 			others[0].boot()
 			others[1].boot()
 		}},
-		"a power cut beside a dead node that holds nothing": {4, func(w *world, dead *machine, others []*machine) {
+		"a power cut beside a given-up node whose place no other can take": {3, func(w *world, dead *machine, others []*machine) {
 			dead.crash(true)
 			w.giveUp(dead)
-			w.await("its replicas to be rebuilt", func() bool { return !w.holds(dead) })
+			w.sleep(w.awayAfter + long)
 			for _, m := range others {
 				m.reboot()
 			}
@@ -101,4 +101,18 @@ func TestABackupFromBeforeAReImagingWaitsBesideARebootAndIsNamed(t *testing.T) {
 	w.declareLost(lost) // Every shard must keep all its commands.
 	load.stopped = true
 	w.settle("after the give-up")
+}
+
+func TestAPowerCutDoesNotWaitForANodeThatIsGivenUpAndAway(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 4)
+	dead := w.machines[3]
+	dead.crash(true)
+	w.giveUp(dead)
+	w.sleep(w.awayAfter + shard.DefaultAbsentAfter)
+	for _, m := range w.othersThan(dead) {
+		m.reboot()
+	}
+	w.sleep(time.Second)
+	w.serves("after the power cut")
 }

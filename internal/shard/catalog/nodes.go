@@ -27,7 +27,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		if fresh && heartbeat.Incarnation != n.Incarnation {
 			l.change(func(e *edit) { noteIncarnation(e.node(n.Id), heartbeat.Incarnation) })
 		}
-		if fresh && n.GivenUp {
+		if fresh && n.GivenUp && !isRetired(l.ahead, n) {
 			l.change(func(e *edit) { e.node(n.Id).GivenUp = false })
 		}
 		l.roll.contact(n.Id).version = l.machine.view.Version
@@ -166,6 +166,9 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 	if start == (n.State == api.Node_DRAINING) {
 		return nil
 	}
+	if isRetired(l.ahead, n) {
+		return api.Errorf(api.Error_INVALID, "node %q is given up and drained, so nothing would wait for its disk after a restore; start it on an empty directory", name)
+	}
 	if !start {
 		e.node(n.Id).State = api.Node_ACTIVE
 		return nil
@@ -200,6 +203,9 @@ func (l *leader) tendNodes(e *edit) {
 		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):
 			e.node(n.Id).State = api.Node_ACTIVE
 			l.term.Log().Info("node is back", "name", n.Name)
+		case mayRetire(l.ahead, n):
+			e.node(n.Id).State, e.node(n.Id).KnowsDrained = api.Node_DRAINING, false
+			l.term.Log().Info("node is given up and empty; draining it for good", "name", n.Name)
 		case n.State != api.Node_REPLACED:
 		case l.hasReturned(n):
 			e.node(nodeNamed(l.ahead, n.Name).Id).State = api.Node_REPLACED

@@ -8,7 +8,7 @@ import (
 
 // A canvass waits for every node that may know better, however large the cluster is. The nodes that have answered may
 // all run on older backups than the one that is still silent. That goes for a node that is given up and empty too: it
-// may have returned since the backups, and alone have the later writes.
+// may have returned since the backups, and alone have the later writes. That ends once the catalog has retired it.
 
 // awaited returns the nodes that may have a later view than this one: all but those that are out of use and empty.
 func (a *agent) awaited() (nodes []api.NodeID) {

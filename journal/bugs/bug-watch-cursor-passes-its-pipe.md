@@ -10,8 +10,7 @@ empty pipe would have lost a buffered reader's lines, and refusing pipes would h
 after more than a second over a page's last line still loses that line, and one that only hands lines on can lose more.
 No pipe can tell either, so `--exec` waits for a command's success.
 
-**Test.** `TestNoLineThatAReaderHasYetToDealWithPassesForSafe`, which is of a new package, and so was not run on the old
-code.
+**Test.** The first was of a new package, and so was not run on the old code.
 
 **Cost.** With `--cursor-file` and a pipe, the reader's pace bounds the command's, and `--exit` ends up to a second
 later. Outside Linux that pairing is refused.
@@ -21,5 +20,17 @@ later. Outside Linux that pairing is refused.
 The wait of a second still lost a line whenever the feed fell quiet and the reader died over that line later. The cursor cannot
 just stay behind the line, since it would expire on a quiet feed. So the line is now saved beside the cursor before that passes
 it, removed when the reader comes back for more, and otherwise printed first by the next run.
-`TestALineThatMayNotHaveBeenDealtWithIsDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
+`TestLinesThatMayNotHaveBeenDealtWithAreDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
 more syncs for each quiet time. [Two cases are left](left-in-queries-and-feeds.md).
+
+## Longer pipelines
+
+One kept line did not cover `watch | jq | load`: Ctrl-C lost whatever lay between the later stages. Now the last MiB of the output
+is kept, by appending each page before its cursor is saved. The kept lines also go to a next run that writes to a file or to
+`--exec`. Such a run had ignored them, and left them for a later one to deliver out of order.
+
+To refuse `--cursor-file` on a pipe would close the rest. But every program that captures the command's output reads from a pipe,
+and a service's output is a socket, so that would stop programs that lose nothing.
+
+`TestNoLineThatAReaderHasYetToDealWithIsLost` replaces the first test, and fails on the code before. The cost is a sync for each
+page, and up to a MiB of repeated changes after each interruption.

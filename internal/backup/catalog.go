@@ -21,7 +21,7 @@ var errCatalogChanged = errors.New("the tables keep changing before the backup c
 // wanted returns the tables that serve, and the dropped ones whose last writes the backup has yet to get.
 func (b *Backup) wanted(view *topology.View) []*api.Table {
 	return slices.DeleteFunc(view.TablesWithDropped(), func(t *api.Table) bool {
-		return t.Restoring || topology.Discarded(t) || t.Dropping && (!b.isHeld(t) || b.hasEnd(t))
+		return t.Restoring || topology.Discarded(t) || t.Dropping && (!isHeld(t, b.id) || b.hasEnd(t))
 	})
 }
 
@@ -169,7 +169,7 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 func (b *Backup) releaseDropped(ctx context.Context, view *topology.View) {
 	var ends []*api.SetChanges
 	for _, t := range view.TablesWithDropped() {
-		for _, id := range []uint64{b.id, b.followerID()} {
+		for _, id := range []uint64{b.id, followerID(b.id)} {
 			if b.hasEnd(t) && holdOf(t.Backups, id) != nil {
 				ends = append(ends, &api.SetChanges{Table: t.Name, TableId: t.Id, Backup: id})
 			}

@@ -51,18 +51,18 @@ func newTables(view *topology.View) *api.NewTables {
 }
 
 // A follower's holds have an id of their own, so that a single run to the same place does not end them. A manifest's id is odd.
-func (b *Backup) followerID() uint64 { return b.id + 1 }
+func followerID(backup uint64) uint64 { return backup + 1 }
 
 func (b *Backup) holdID() uint64 {
 	if b.Follows {
-		return b.followerID()
+		return followerID(b.id)
 	}
 	return b.id
 }
 
-// isHeld reports whether any run of this backup holds a table.
-func (b *Backup) isHeld(t *api.Table) bool {
-	return holdOf(t.GetBackups(), b.id) != nil || holdOf(t.GetBackups(), b.followerID()) != nil
+// isHeld reports whether any run of a backup holds a table.
+func isHeld(t *api.Table, backup uint64) bool {
+	return holdOf(t.GetBackups(), backup) != nil || holdOf(t.GetBackups(), followerID(backup)) != nil
 }
 
 // holdOf returns a backup's hold, or nil.
@@ -152,7 +152,7 @@ func (b *Backup) Release(ctx context.Context) error {
 	if saved == nil && !b.stale {
 		for _, c := range b.manifest.Copies {
 			// A feed or a follower keeps the changes anyway, so a later run may still be able to go on.
-			if t := view.Table(c.TableID); t.GetChanges() == nil && holdOf(t.GetBackups(), b.followerID()) == nil {
+			if t := view.Table(c.TableID); t.GetChanges() == nil && holdOf(t.GetBackups(), followerID(b.id)) == nil {
 				c.Cursors = nil
 			}
 		}

@@ -163,8 +163,8 @@ func (r *restore) warn(format string, args ...any) {
 // warnOfLastWrites is for whoever asks for the end of a dropped table, and gets less.
 func (r *restore) warnOfLastWrites(c *archive.Copy, m *archive.Manifest, view *topology.View) {
 	switch kept := view.Table(c.TableID); {
-	case c.DroppedUs != 0 || !r.At.IsZero():
-	case m.Cluster == view.Cluster && kept.GetDropping() && holdOf(kept.Backups, m.ID) != nil:
+	case c.DroppedUs != 0 || !r.At.IsZero() && r.atUs < c.ThroughUs:
+	case m.Cluster == view.Cluster && kept.GetDropping() && isHeld(kept, m.ID):
 		r.warn("table %s was dropped after the backup's last cut, and the cluster still has any writes in between; "+
 			"to get them, run `ledgerline backup` and then restore again", c.Table)
 	case c.GoneUs != 0:

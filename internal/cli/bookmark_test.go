@@ -14,11 +14,12 @@ import (
 
 func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 	a, b := &api.Table{Id: 1, Name: "a"}, &api.Table{Id: 2, Name: "b"}
+	options := ""
 	find := func(cluster uint64, restart bool, tables ...*api.Table) (*bookmark, error) {
 		file, err := os.Open("in")
 		must(t, err)
 		defer file.Close()
-		return findBookmark(t.Context(), file, new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Tables: tables}), tables[0], "", restart)
+		return findBookmark(t.Context(), file, new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Tables: tables}), tables[0], options, restart)
 	}
 	outcome := func(mark *bookmark, err error) string {
 		if err != nil {
@@ -71,6 +72,17 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 		{"from line 4", func(m *bookmark) string {
 			finish(m)
 			must(t, os.Chtimes("in", time.Time{}, time.Unix(1, 0)))
+			return again()
+		}},
+		{"and since with others", func(m *bookmark) string {
+			finish(m)
+			for i, others := range []string{"--if-absent", "--format json"} {
+				options = others
+				other, err := find(7, i == 1, a, b)
+				must(t, err)
+				finish(other)
+			}
+			options = ""
 			return again()
 		}},
 		{"has been restored", func(*bookmark) string { return outcome(find(7, false, restored)) }},

@@ -47,22 +47,16 @@ func (in *importInput) options() string {
 	return strings.Join(flags, " ")
 }
 
-// open reads a whole file, or copies a pipe, and nothing can interrupt a wait for that.
-// So once the context has ended, its goroutine is left to end with the process.
+// open reads a whole file, or copies a pipe.
 func (in *importInput) open(ctx context.Context, table *api.Table, held heldKinds, at bulk.Position) (bulk.Source, error) {
 	var items bulk.Source
-	opened := make(chan error, 1)
-	go func() {
-		var err error
+	if err := unlessBlocked(ctx, func() (err error) {
 		items, err = in.openFormat(table, held, at)
-		opened <- err
-	}()
-	select {
-	case err := <-opened:
-		return items, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		return err
+	}); err != nil {
+		return nil, err
 	}
+	return items, nil
 }
 
 type heldKinds = func(fields []string) (bulk.Held, error)

@@ -438,3 +438,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Our own drop ignored deletion protection](bug-native-drop-ignores-deletion-protection.md)
 - [A long filter and one large item failed a whole `Scan`](bug-long-filter-fails-a-scan.md)
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
+- [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
+- [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
+- [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
+- [A restore did not say that a stopped follower had writes left to fetch](bug-no-warning-of-a-followers-writes.md)
+- [Commands ignored a signal while their pipe was stalled](bug-signal-beside-a-stalled-pipe.md)

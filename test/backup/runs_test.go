@@ -3,8 +3,10 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,7 +57,12 @@ func TestRuns(t *testing.T) {
 	r.check(open(place, backup.Options{}).Release(ctx))
 	_, err := table.Put(ctx, account{9, "last@accounts", "last"})
 	want := r.read("accounts")
-	r.check(errors.Join(err, table.Drop(ctx), b.Cut(ctx)))
+	r.check(errors.Join(err, table.Drop(ctx)))
+	early, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "early"})
+	if err != nil || !strings.Contains(fmt.Sprint(early.Warnings), "the cluster still has any writes") {
+		t.Errorf("before the follower's next cut, a restore gave %q and %v", early.Warnings, err)
+	}
+	r.check(b.Cut(ctx))
 	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}}))
 	r.has("accounts", want)
 }

@@ -98,6 +98,8 @@ type column struct {
 	name string
 	// kind is a key of cellKinds, or empty until settle.
 	kind string
+	// blank says that it has only white space, and that nothing else tells its kind.
+	blank bool
 	// declaredNumber says that the table or an index takes only numbers, and held what the table's records have.
 	declaredNumber bool
 	held           []record.Kind
@@ -158,6 +160,11 @@ func (c *column) see(cell string, line int64) {
 	}
 }
 
+// holds reports whether a cell is a value. White space is one among text, and elsewhere only pads an empty cell.
+func (c *column) holds(cell string) bool {
+	return filled(cell) || cell != "" && c.name != "" && c.kind == "text" && !c.blank
+}
+
 // settle gives the column a kind by all that it has seen, or says why the user must.
 func (c *column) settle(separator rune) error {
 	var all int64
@@ -169,8 +176,11 @@ func (c *column) settle(separator rune) error {
 		return nil
 	case c.declaredNumber:
 		return c.settleNotation(separator)
-	case all == 0, slices.Equal(c.held, []record.Kind{record.KindText}):
+	case slices.Equal(c.held, []record.Kind{record.KindText}):
 		c.kind = "text"
+		return nil
+	case all == 0:
+		c.kind, c.blank = "text", true
 		return nil
 	}
 	if err := c.infer(all, separator); err != nil {

@@ -36,7 +36,7 @@ func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOption
 	if err != nil {
 		return nil, err
 	}
-	quotes := newQuoting(rows.parser.Comma, header)
+	quotes := newQuoting(rows.parser.Comma, header, columns)
 	if err := survey(rows, columns, &quotes, len(options.Kinds) > 0); err != nil {
 		return nil, err
 	}
@@ -201,11 +201,11 @@ func (c *csvItems) record() (doc record.Doc, _ error) {
 	if err := misfit(c.cells, c.columns); err != nil {
 		return nil, err
 	}
-	for i, cell := range c.cells {
-		if !filled(cell) {
+	for i, cell := range c.cells[:min(len(c.cells), len(c.columns))] {
+		column := c.columns[i]
+		if !column.holds(cell) {
 			continue
 		}
-		column := c.columns[i]
 		value := cellKinds[column.kind](cell)
 		if value == nil {
 			return nil, invalid("column %q is of the kind %s, and cannot hold %.40q", column.name, column.kind, cell)

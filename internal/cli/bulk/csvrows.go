@@ -81,14 +81,17 @@ func (r *csvRows) setHeader(header row, table *api.Table) error {
 func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
 	start, _ := text.Peek(text.Size()) // Whoever reads on meets the error again.
 	first, _, _ := bytes.Cut(bytes.TrimLeft(start, " \r\n"), []byte("\n"))
-	counts, quoted := map[rune]int{}, false
-	for _, b := range first {
-		if quoted = quoted != (b == '"'); !quoted {
-			counts[rune(b)]++
+	counts, beforeSpace, quoted := map[rune]int{}, map[rune]int{}, false
+	for i, b := range first {
+		if quoted = quoted != (b == '"'); quoted {
+			continue
+		}
+		if counts[rune(b)]++; bytes.HasPrefix(first[i+1:], []byte(" ")) {
+			beforeSpace[rune(b)]++
 		}
 	}
 	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return counts[a] - counts[b] })
-	return separator, separator != '\t' && bytes.Count(first, []byte{byte(separator), ' '}) >= max(counts[separator], 1)
+	return separator, separator != '\t' && beforeSpace[separator] >= max(counts[separator], 1)
 }
 
 func (r *csvRows) next() (next row, err error) {

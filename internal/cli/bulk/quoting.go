@@ -16,15 +16,15 @@ const ordinaryQuotesAdvice = "if quotes are ordinary characters there, as in a d
 // quoting gathers what the rows of an input show of that.
 type quoting struct {
 	separator rune
-	columns   int
+	columns   []*column
 	// proven says that some row makes sense only as a quoted one.
 	proven bool
 	// These are the first rows that also make sense without quoting: of one line, and of several.
 	oneLine, manyLines int64
 }
 
-func newQuoting(separator rune, header row) quoting {
-	return quoting{separator: separator, columns: len(header.cells), proven: strings.Contains(header.text, `"`)}
+func newQuoting(separator rune, header row, columns []*column) quoting {
+	return quoting{separator: separator, columns: columns, proven: strings.Contains(header.text, `"`)}
 }
 
 func (q *quoting) see(r row) {
@@ -36,7 +36,7 @@ func (q *quoting) see(r row) {
 		if filled(line) {
 			lines++
 		}
-		if strings.Count(line, string(q.separator)) == q.columns-1 {
+		if misfit(strings.Split(line, string(q.separator)), q.columns) == nil {
 			fitting++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,12 @@ func TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed(t *testing.T) {
 		{"id,price\n1,1.200\n2,1.5E+3\n3,007\n", CSVOptions{}, `"price":1.200} {"id":2,"price":1.5E+3} {"id":3,"price":7}`},
 		{"id\ta\n1\t\"x\n2\ty\n3\t12\"\n", CSVOptions{}, "line 2 can be read in two ways"},
 		{"id,a\n1,\"x\n2,y\n3,12\"\n", CSVOptions{}, "line 2 can be read in two ways"},
+		{"id\ta\n1\t\"x\t\n2\ty\t\n3\t12\"\t\n", CSVOptions{}, "line 2 can be read in two ways"},
+		{"id;a;;\n1;\"x\n2;y\n3;12\"\n", CSVOptions{}, "line 2 can be read in two ways"},
+		{"id,\"Name, first\"\n  x,  y\n", CSVOptions{}, `{"id":"  x","Name, first":"  y"}`},
+		{"id, \"Name, first\"\nx, \"y\"\n", CSVOptions{}, `{"id":"x","Name, first":"y"}`},
+		{"id,a,b,c\n1,x,5, \n2, , , \n", CSVOptions{}, `{"id":1,"a":"x","b":5} {"id":2,"a":" "}`},
+		{"id,a,\n1, , \n", CSVOptions{Kinds: map[string]string{"a": "text"}}, `{"id":1,"a":" "}`},
 		{"id\ta\n1\t\"Emma\"\n", CSVOptions{}, "line 2 can be read in two ways"},
 		{"id\ta\n1\t\"Emma\"\n", CSVOptions{Quotes: new(true)}, `"a":"Emma"`},
 		{"id\ta\n1\t5\" disk\n", CSVOptions{}, "add --quotes=false"},
@@ -90,8 +97,9 @@ func TestNoCellOfCSVChangesSilently(t *testing.T) {
 			}
 			rows = append(rows, row)
 		}
-		for _, row := range rows {
-			if quoted {
+		spare := [2]int{r.IntN(2) * r.IntN(3), r.IntN(2) * r.IntN(3)} // Separators at the end of the first row, and of the others.
+		for i, row := range rows {
+			if row = slices.Concat(row, make([]string, spare[min(i, 1)])); quoted {
 				out.Write(row)
 				out.Flush()
 			} else {

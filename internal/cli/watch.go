@@ -69,7 +69,13 @@ last MiB of its output is printed again.`,
 				return err
 			}
 		}
-		switch err := r.deliverChanges(ctx, r.Watch(ctx, req), out, *cursorFile, *once); {
+		deliver := func() error { return r.deliverChanges(ctx, r.Watch(ctx, req), out, *cursorFile, *once) }
+		if *command == "" {
+			err = unlessBlocked(ctx, deliver)
+		} else { // A command may finish its page.
+			err = deliver()
+		}
+		switch {
 		case !errors.Is(err, context.Canceled):
 			return err
 		case *once:

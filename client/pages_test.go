@@ -147,3 +147,73 @@ func TestACountOfAnIndexAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
 	_, err = c.Query(t.Context(), req)
 	wantError(t, err, ErrInvalid)
 }
+
+// The census of the table does not end in its first call, and an old node could not go on with it.
+func TestALongCountDuringAnUpgradeSaysThatItIsInexact(t *testing.T) {
+	f := newFake(t)
+	f.catalog.Format = version.Format5 - 1
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case req.Query != nil && req.Query.Cursor == "":
+			return &api.NativeReply{Query: &api.QueryReply{Count: 1000, Cursor: "further"}}
+		case req.Query != nil:
+			return &api.NativeReply{Query: &api.QueryReply{Count: 7}}
+		case req.Shard == 2:
+			return &api.NativeReply{Scan: &api.ScanReply{}}
+		}
+		return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+	}
+	f.catalog.Tables[0].Ranges = append(f.catalog.Tables[0].Ranges, &api.Range{Shard: 9, Start: 1})
+	c := f.dial(patient)
+	count, err := c.Table("t").Index("x").Count(t.Context(), Query{Match: record.Doc{}.With("id", record.Int(1))})
+	if wantError(t, err, ErrInexact); count != 1007 {
+		t.Errorf("it counts %d", count)
+	}
+	if page, err := c.Scan(t.Context(), &api.ScanRequest{Table: "t", Index: "x", Count: true}); !page.GetInexact() {
+		t.Errorf("a scan gets %v and %v", page, err)
+	}
+}
+
+func TestAWatchEndsOnceAnotherClusterHasTakenThePlaceOfItsOwn(t *testing.T) {
+	t.Parallel()
+	f := newFake(t)
+	f.catalog.Tables[0].Changes = &api.ChangeRetention{KeepS: 60}
+	c, err := Dial(t.Context(), Config{Addresses: []string{f.catalog.Nodes[0].Address}, Timeout: 2 * time.Second})
+	wantError(t, err, nil)
+	defer c.Close()
+	f.alter(func(d *api.Delta) { d.Cluster++ })
+	f.with(func() {
+		f.copied = f.catalog
+		f.welcome = func(*api.NativeHello) *api.NativeReply {
+			return &api.NativeReply{Error: api.Errorf(api.Error_UNAVAILABLE, "this node belongs to another cluster")}
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, err := range c.Table("t").Watch(ctx, Watch{}) {
+		wantError(t, err, ErrCursorExpired)
+	}
+}
+
+// The nodes answer nothing, as on a link that the first groups have filled.
+func TestABulkWriteBeginsWithFewGroupsAtOnce(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
+	for shard := api.ShardID(5); shard <= 9; shard++ {
+		f.catalog.Tables[0].Ranges = append(f.catalog.Tables[0].Ranges, &api.Range{Shard: shard, Start: uint64(shard-4) << 61})
+	}
+	var writes []*api.WriteRequest
+	for id := range int64(4000) {
+		writes = append(writes, &api.WriteRequest{Table: "t", Fields: record.Doc{}.With("id", record.Int(id))})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
+	f.dial(patient).BulkWrite(ctx, writes, ctx.Done())
+	groups := map[string]bool{}
+	for _, req := range f.requests() {
+		groups[string(req.BulkWrite.Writes[0].Fields)] = true
+	}
+	if len(groups) > 5 {
+		t.Errorf("%d groups were sent at once", len(groups))
+	}
+}

@@ -16,9 +16,6 @@ from one that never will. Either version of the record could so be a wrong answe
 **A merge that waits for one parent holds the others' writes.** [A fix is known](../cluster/resharding-tables.md#what-is-left).
 It changes who decides a cutover, and would need its own model.
 
-**A unique rebuild serves nothing until its duplicates are mended.** It could serve all other values. That needs a state
-between building and ready, in which claims and lookups are refused value by value.
-
 **The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
 just like one that has taken it and is about to die. `watch` therefore [keeps its last MiB](bug-watch-cursor-passes-its-pipe.md)
 for its next run. Two cases are left. With `--exit`, every run would then repeat those changes for good, though nothing had

@@ -440,3 +440,15 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
 - [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
 - [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
+- [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
+- [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
+- [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
+- [A restore did not say that a stopped follower had writes left to fetch](bug-no-warning-of-a-followers-writes.md)
+- [Commands ignored a signal while their pipe was stalled](bug-signal-beside-a-stalled-pipe.md)
+- [A count during an upgrade looked exact](bug-count-in-an-upgrade-looks-exact.md)
+- [A list of partial transactions looked complete](bug-list-of-partial-transactions-looks-complete.md)
+- [A list of duplicates could have a holder twice](bug-duplicate-lists-a-holder-twice.md)
+- [Results never expired while leaders changed more than once a minute](bug-results-never-expire-under-short-terms.md)
+- [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
+- [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
+- [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)

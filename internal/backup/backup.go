@@ -37,6 +37,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
 
@@ -202,6 +203,9 @@ func (b *Backup) round(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := b.checkDropped(ctx); err != nil {
+		return err
+	}
 	cutShort := b.noteCut(cutUs)
 	if err := b.manifest.Save(ctx, b.store); err != nil {
 		return err
@@ -228,8 +232,7 @@ func (b *Backup) confirm(ctx context.Context) error {
 		if err := b.reload(ctx); err != nil {
 			return err
 		}
-		listing, _ := b.store.List(ctx) // Without one, each file is asked for.
-		lacking, err := b.manifest.Lacking(ctx, b.store, listing)
+		lacking, err := b.manifest.Lacking(ctx, b.store, b.listing(ctx))
 		if len(lacking) == 0 {
 			return err
 		}
@@ -246,6 +249,29 @@ func (b *Backup) confirm(ctx context.Context) error {
 		}
 		return cmp.Or(err, faults)
 	}
+}
+
+func (b *Backup) listing(ctx context.Context) archive.Listing {
+	sizes, _ := b.store.List(ctx) // Without them, each file is read.
+	return archive.NewListing(sizes)
+}
+
+// checkDropped must come before a cut notes the end of a dropped table, since the cluster then lets go of its records.
+// Until then a table whose copy lacks a file can be copied again.
+func (b *Backup) checkDropped(ctx context.Context) (lost error) {
+	listing := sync.OnceValue(func() archive.Listing { return b.listing(ctx) })
+	for _, t := range b.tables {
+		if !topology.Dropped(t.listed) {
+			continue
+		}
+		err := t.Check(ctx, b.store, listing())
+		if _, damaged := errors.AsType[*archive.Damage](err); damaged {
+			t.Cursors, lost = nil, fmt.Errorf("%w: %w", errLostPlace, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return lost
 }
 
 func explainLack(c *archive.Copy, fault error) error {

@@ -273,6 +273,9 @@ func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *
 	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
 	if int(d.Replicas) <= len(active) {
 		create.Replicas = d.Replicas
+	} else {
+		r.warn("table %s had %d replicas, for which this cluster has too few nodes; add some, and run `ledgerline replicas set %s %d`",
+			t.name, d.Replicas, t.name, d.Replicas)
 	}
 	for _, x := range d.LocalIndexes {
 		create.Indexes = append(create.Indexes, &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -52,6 +53,9 @@ func Prune(ctx context.Context, s store.Store, before time.Time) (Pruned, error)
 		var pruned Pruned
 		folds, err := foldAll(ctx, tracked, m, atUs)
 		if err == nil {
+			err = readSuccessors(ctx, s, m, atUs)
+		}
+		if err == nil {
 			pruned, err = replace(ctx, tracked, m, atUs, folds)
 		}
 		if err == nil {
@@ -88,17 +92,38 @@ func foldAll(ctx context.Context, s store.Store, m *archive.Manifest, atUs int64
 	return folds, nil
 }
 
+// readSuccessors reads the last copy of each table that is about to lose an earlier one, which may be its only sound one.
+func readSuccessors(ctx context.Context, s store.Store, m *archive.Manifest, atUs int64) error {
+	loses, last := map[api.TableID]bool{}, map[api.TableID]*archive.Copy{}
+	for _, c := range m.Copies {
+		if c.ThroughUs >= atUs {
+			last[c.TableID] = c
+		} else if c.ThroughUs != 0 {
+			loses[c.TableID] = true
+		}
+	}
+	for _, c := range m.Copies {
+		if c != last[c.TableID] || !loses[c.TableID] {
+			continue
+		}
+		if err := c.Check(ctx, s, archive.Listing{}); err != nil {
+			return fmt.Errorf("nothing was pruned: %w", err)
+		}
+	}
+	return nil
+}
+
 // replace is steps 2 to 4.
 func replace(ctx context.Context, s store.Store, first *archive.Manifest, atUs int64, folds []archive.Fold) (Pruned, error) {
 	listed, err := s.List(ctx)
 	if err != nil {
 		return Pruned{}, err
 	}
-	m, err := savePruned(ctx, s, first, atUs, folds, listed)
+	m, err := savePruned(ctx, s, first, atUs, folds, archive.NewListing(listed))
 	if err != nil {
 		return Pruned{}, err
 	}
-	unused, err := m.Unused(ctx, s, listed)
+	unused, err := m.Unused(ctx, s, slices.Sorted(maps.Keys(listed)))
 	if err != nil {
 		return Pruned{}, err
 	}
@@ -149,7 +174,7 @@ func fold(ctx context.Context, r *replay) (files []archive.File, _ error) {
 
 // savePruned changes the latest manifest. A backup that has gone on since the first has added only later changes.
 func savePruned(ctx context.Context, s store.Store, first *archive.Manifest, atUs int64,
-	folds []archive.Fold, listed []string,
+	folds []archive.Fold, listed archive.Listing,
 ) (*archive.Manifest, error) {
 	for range maxSwaps {
 		m, err := archive.Load(ctx, s)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,8 +80,10 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 			if err := b.Release(ctx); err != nil {
 				options.Warn(fmt.Errorf("the cluster may go on keeping changes for it, until `ledgerline backup release` is run: %w", err))
 			}
-			if err == nil && *retain > 0 {
-				_, err = backup.PruneOlder(ctx, place, *retain)
+			// The table of a damaged file has been copied again, and only a prune gets rid of the earlier copy.
+			if _, damaged := errors.AsType[*archive.Damage](err); (err == nil || damaged) && *retain > 0 {
+				_, failure := backup.PruneOlder(ctx, place, *retain)
+				err = cmp.Or(err, failure)
 			}
 			return err
 		}

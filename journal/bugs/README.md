@@ -452,3 +452,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
+- [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)
+- [A restored table lacked settings, in silence](bug-settings-lost-by-a-restore.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,6 +44,7 @@ func TestDoubts(t *testing.T) {
 		"another restore": anotherRestore, "unseen table": unseenTable, "lost file": lostFile, "full store": fullStore,
 		"verify beside a prune": verifyBesideAPrune, "failed index": failedIndex, "lost loads": lostLoads,
 		"first release": firstRelease, "two drops": twoDrops, "late manifest": lateManifest,
+		"short file": shortFile, "rotten file": rottenFile, "lost file of a dropped table": lostFileOfADroppedTable, "fewer nodes": fewerNodes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
@@ -163,7 +165,7 @@ func fullStore(r rig) {
 	place.room.Store(1)
 	_, err = backup.PruneOlder(ctx, place, 0)
 	r.refused(err, "nothing was pruned")
-	if after, err := place.List(ctx); err != nil || !slices.Equal(before, after) {
+	if after, err := place.List(ctx); err != nil || !maps.Equal(before, after) {
 		r.Errorf("the prune has left %d files where there were %d: %v", len(after), len(before), err)
 	}
 }

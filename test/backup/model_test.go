@@ -60,7 +60,7 @@ func (u *unlucky) Get(ctx context.Context, name string) ([]byte, error) {
 	return u.Store.Get(ctx, name)
 }
 
-func (u *unlucky) List(ctx context.Context) ([]string, error) {
+func (u *unlucky) List(ctx context.Context) (map[string]int64, error) {
 	if u.left.Add(-1) == 0 {
 		return nil, errFaulty
 	}

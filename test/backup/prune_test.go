@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -137,8 +139,8 @@ func TestPrune(t *testing.T) {
 		t.Errorf("the restore has left its table: %v", err)
 	}
 
-	if names, err := p.place.List(ctx); err != nil || len(names) != 2 || names[0] != "table-accounts/notes.txt" {
-		t.Errorf("want the notes and one file of records, got %q: %v", names, err)
+	if names, err := p.place.List(ctx); err != nil || len(names) != 2 || slices.Sorted(maps.Keys(names))[0] != "table-accounts/notes.txt" {
+		t.Errorf("want the notes and one file of records, got %v: %v", names, err)
 	}
 	p.check(p.Table("accounts").Drop(ctx))
 	p.check(p.restore(p.place, backup.RestoreOptions{}))

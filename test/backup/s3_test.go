@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -146,7 +145,7 @@ func checkStore(r rig, place string) {
 		old, err = s.Get(ctx, "manifest.json")
 		r.check(err)
 	}
-	if names, err := s.List(ctx); err != nil || !slices.Equal(names, []string{"t/a"}) {
-		r.Fatalf("the list has %q: %v", names, err)
+	if names, err := s.List(ctx); err != nil || len(names) != 1 || names["t/a"] == 0 {
+		r.Fatalf("the list has %v: %v", names, err)
 	}
 }

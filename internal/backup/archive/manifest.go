@@ -28,7 +28,8 @@ import (
 
 const (
 	manifestName = "manifest.json"
-	format       = 1
+	// Version 0.1.0 takes only the first format. It would save a manifest of data format 5 without the parts that it does not know.
+	firstFormat, datedFormat = 1, 2
 	// A copy's files go into a list once the manifest has so many.
 	listedFiles = 256
 )
@@ -116,7 +117,9 @@ func (d *Definition) UnmarshalJSON(text []byte) error {
 }
 
 // New returns the manifest of an empty backup.
-func New(id, cluster uint64) *Manifest { return &Manifest{Format: format, ID: id, Cluster: cluster} }
+func New(id, cluster uint64) *Manifest {
+	return &Manifest{Format: firstFormat, ID: id, Cluster: cluster}
+}
 
 // Damage says that a file is not as it was written.
 type Damage struct {
@@ -164,7 +167,7 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 		return nil, damaged(s, manifestName, "its checksum is wrong")
 	}
 	m := &Manifest{stored: sealed}
-	if err := json.Unmarshal(body, m); err != nil || m.Format != format || slices.Contains(m.Copies, nil) {
+	if err := json.Unmarshal(body, m); err != nil || m.Format < firstFormat || m.Format > datedFormat || slices.Contains(m.Copies, nil) {
 		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
 	}
 	return m, nil
@@ -189,6 +192,9 @@ func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 			return err
 		}
 		c.Lists, c.Files = append(c.Lists, list), nil
+	}
+	if m.NewTables != nil {
+		m.Format = datedFormat
 	}
 	body, err := json.MarshalIndent(m, "", " ")
 	if err != nil {

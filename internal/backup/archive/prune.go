@@ -94,20 +94,35 @@ func (m *Manifest) Unused(ctx context.Context, s store.Store, names []string) ([
 // fileID leaves out the table's folder, which a file system that ignores case may spell otherwise.
 func fileID(name string) string { return path.Base(name) }
 
-// Lacking returns a *Damage for each copy that names a file which is not stored. It takes a listing's word for the
-// files in it, and asks for the others, since the listing may be older than they are.
-func (m *Manifest) Lacking(ctx context.Context, s store.Store, listing []string) (map[*Copy]error, error) {
-	listed, lacking := map[string]bool{}, map[*Copy]error{}
-	for _, name := range listing {
-		listed[fileID(name)] = true
+// Listing has the sizes of a store's files, as they were at some time. The zero Listing has none.
+type Listing struct{ sizes map[string]int64 }
+
+// NewListing takes what a store has listed.
+func NewListing(sizes map[string]int64) Listing {
+	l := Listing{make(map[string]int64, len(sizes))}
+	for name, size := range sizes {
+		l.sizes[fileID(name)] = size
 	}
-	for _, c := range m.Copies {
-		files, err := c.AllFiles(ctx, s)
-		for _, f := range files {
-			if err == nil && !listed[fileID(f.Name)] {
-				_, err = f.get(ctx, s)
-			}
+	return l
+}
+
+// Check returns a *Damage if the copy names a file which is not stored. It takes a listing's word for the files that have
+// the right size in it, and reads the others, since the listing may be older than they are.
+func (c *Copy) Check(ctx context.Context, s store.Store, listing Listing) error {
+	files, err := c.AllFiles(ctx, s)
+	for _, f := range files {
+		if size, listed := listing.sizes[fileID(f.Name)]; err == nil && (!listed || size != f.Bytes) {
+			_, err = f.get(ctx, s)
 		}
+	}
+	return err
+}
+
+// Lacking checks each copy, and returns the *Damage of those that have any.
+func (m *Manifest) Lacking(ctx context.Context, s store.Store, listing Listing) (map[*Copy]error, error) {
+	lacking := map[*Copy]error{}
+	for _, c := range m.Copies {
+		err := c.Check(ctx, s, listing)
 		if _, damaged := errors.AsType[*Damage](err); damaged {
 			lacking[c] = err
 		} else if err != nil {

@@ -146,7 +146,8 @@ func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
 	return b.explain(name, err)
 }
 
-func (b bucket) List(ctx context.Context) (names []string, _ error) {
+func (b bucket) List(ctx context.Context) (map[string]int64, error) {
+	sizes := map[string]int64{}
 	options := minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}
 	err := download(ctx, func() (brokeOff bool, _ error) {
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
@@ -156,7 +157,7 @@ func (b bucket) List(ctx context.Context) (names []string, _ error) {
 			}
 			options.StartAfter = object.Key
 			if name := strings.TrimPrefix(object.Key, b.key("")); strings.Count(name, "/") == 1 {
-				names = append(names, name)
+				sizes[name] = object.Size
 			}
 		}
 		return false, ctx.Err()
@@ -164,7 +165,7 @@ func (b bucket) List(ctx context.Context) (names []string, _ error) {
 	if err != nil {
 		return nil, b.explain("", err)
 	}
-	return names, nil
+	return sizes, nil
 }
 
 func (b bucket) Delete(ctx context.Context, name string) error {

@@ -176,7 +176,7 @@ func (f *folder) swap(ctx context.Context, root *os.Root, name string, old, data
 	return put(root, name, data)
 }
 
-func (f *folder) List(context.Context) (names []string, _ error) {
+func (f *folder) List(context.Context) (map[string]int64, error) {
 	root, _, err := f.open()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -184,16 +184,17 @@ func (f *folder) List(context.Context) (names []string, _ error) {
 		return nil, err
 	}
 	defer root.Close()
+	sizes := map[string]int64{}
 	dirs, err := fs.ReadDir(root.FS(), ".")
 	for _, dir := range dirs {
 		files, _ := fs.ReadDir(root.FS(), dir.Name()) // It may be a file, or a volume's lost+found.
 		for _, file := range files {
-			if !file.IsDir() {
-				names = append(names, path.Join(dir.Name(), file.Name()))
+			if info, err := file.Info(); err == nil && !file.IsDir() { // A prune may have deleted it meanwhile.
+				sizes[path.Join(dir.Name(), file.Name())] = info.Size()
 			}
 		}
 	}
-	return names, f.explain(err)
+	return sizes, f.explain(err)
 }
 
 func (f *folder) Delete(_ context.Context, name string) error {

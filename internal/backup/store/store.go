@@ -22,8 +22,8 @@ type Store interface {
 	Get(ctx context.Context, name string) ([]byte, error)
 	// Swap is Put if the file still holds old, or is still missing if old is nil. Otherwise it returns ErrChanged.
 	Swap(ctx context.Context, name string, old, data []byte) error
-	// List returns the names that have one slash.
-	List(ctx context.Context) ([]string, error)
+	// List returns the sizes of the files whose names have one slash.
+	List(ctx context.Context) (map[string]int64, error)
 	// Delete succeeds for a file that is not there.
 	Delete(ctx context.Context, name string) error
 	// String names the place, without any secret.

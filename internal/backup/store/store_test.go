@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -64,7 +63,7 @@ func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, send, etag := httptest.NewRecorder(), fault(sendWhole), fmt.Sprintf(`"%x"`, b.data)
 	switch body, _ := io.ReadAll(r.Body); {
 	case r.URL.Query().Has("list-type"):
-		fmt.Fprint(reply, "<ListBucketResult><Contents><Key>t/a</Key></Contents></ListBucketResult>")
+		fmt.Fprint(reply, "<ListBucketResult><Contents><Key>t/a</Key><Size>7</Size></Contents></ListBucketResult>")
 	case r.Method == http.MethodPut && b.data != nil && r.Header.Get("If-Match") != etag:
 		http.Error(reply, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
 	case r.Method == http.MethodPut:
@@ -131,8 +130,8 @@ func TestAFaultOfABucketCostsOnlyTime(t *testing.T) {
 				t.Errorf("got %q: %v", data, err)
 			}
 			bucket.fail(fault)
-			if names, err := s.List(ctx); err != nil || !slices.Equal(names, []string{"t/a"}) {
-				t.Errorf("the list has %q: %v", names, err)
+			if names, err := s.List(ctx); err != nil || len(names) != 1 || names["t/a"] != 7 {
+				t.Errorf("the list has %v: %v", names, err)
 			}
 		})
 	}

@@ -10,7 +10,7 @@
 
 **Not chosen.** Giving such a write the last commit time plus one: a restore to before a mistaken delete could then have that delete. Comparing a node's two clocks with each other: they can jump together.
 
-**Test.** `TestAMinorityOfWrongClocksDeletesNothingAndMovesNoCommitTime`. Without the three fixes of clocks, 49 of its 80 schedules failed, two of them by a lapsed hold. Planted: `own-clock-dates-commits`. The rule has no model in `model/`.
+**Test.** `TestAMinorityOfWrongClocksDeletesNothingAndMovesNoCommitTime`. Without the three fixes of clocks, 49 of its 80 schedules failed, two of them by a lapsed hold. Planted: `own-clock-dates-commits`. [Its model](../testing/models-of-copies-and-clocks.md) came later.
 
 **Cost.** Only tables with a feed or a hold pay. After a start or a pause, their writes wait for a tick and a round trip. That is 2 s if most clocks are silent or differ but a peer knows the time, and 4 to 7 s if none does. Below format 5 they wait for the catalog. These follow from the constants, and were not measured.
 

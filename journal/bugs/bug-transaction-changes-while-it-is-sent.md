@@ -8,4 +8,4 @@
 
 **Fix.** It is set only at the first. No other locator writes to its request after that.
 
-**Test.** The chaos tests in test/, under the race detector. None shows it every time.
+**Test.** `TestATransactionIsNotWrittenToWhenItIsLocatedAgain` raises the format under way, so that the write shows every time.

@@ -96,7 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 // Script is Run with a scenario of the caller's in place of the mix and the drawn
 // faults. The scenario must itself say which of its calls have to succeed.
 func Script(ctx context.Context, cfg Config, scenario func(*Lab) error) error {
-	return play(ctx, cfg, checker.Options{Audited: true}, scenario)
+	return play(ctx, cfg, checker.Options{Audited: true, RealBounds: true}, scenario)
 }
 
 func play(ctx context.Context, cfg Config, demands checker.Options, scenario func(*Lab) error) error {

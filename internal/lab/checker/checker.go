@@ -59,6 +59,9 @@ type Options struct {
 	// A page that stops early is then a violation. The gain was not measured. It is off since a large value's pages may rightly do so.
 	// Turn it on where the data is small. journal/bugs/bug-25-rare-filter.md says why pages stop early.
 	WholePages bool
+	// RealBounds says that the nodes had their real bounds on a page's work, so that one of a few small records may not stop early.
+	// The gain was not measured. It is off since schedules lower those bounds. Turn it on for real processes. See journal/testing/weakened-tests.md.
+	RealBounds bool
 	// Timeout bounds Porcupine's search for one key or value; by default a
 	// minute. A search that runs out of time is a violation.
 	Timeout time.Duration

@@ -62,6 +62,7 @@ func (c *checker) checkPages(x *index) {
 			}
 		}
 		p.checkShape()
+		p.checkEarlyStop(stays[x.value(op.Search.Match)])
 		p.checkRows()
 		p.checkComplete(stays[x.value(op.Search.Match)])
 		p.checkTokens()
@@ -137,9 +138,6 @@ func (p *page) checkShape() {
 		p.rows[l], previous = row.Record, position
 		p.first, p.last = cmp.Or(p.first, position), position
 	}
-	if p.StoppedEarly && p.c.WholePages {
-		p.c.violate(Paging, p.Op, "the page stopped early, though it had little to examine")
-	}
 	if p.StoppedEarly {
 		// It answers for every row up to its cursor, which must have got further.
 		end := cursorPosition(p.Cursor)
@@ -148,6 +146,27 @@ func (p *page) checkShape() {
 		}
 		p.last = end
 	}
+}
+
+func (p *page) checkEarlyStop(stays []*stay) {
+	if p.StoppedEarly && (p.c.WholePages || p.c.RealBounds && isSmall(stays)) {
+		p.c.violate(Paging, p.Op, "the page stopped early, though it had little to examine")
+	}
+}
+
+// isSmall reports whether all the records that ever had a value are far within a page's bounds. The least of those are
+// 128 rounds of checks, for a page that is slow, and 2 MiB.
+func isSmall(stays []*stay) bool {
+	const fewRecords, smallRecordBytes = 64, 1 << 10
+	records := map[*life]bool{}
+	isLarge := func(s *state) bool { return len(s.Record.String()) > smallRecordBytes }
+	for _, s := range stays {
+		if !records[s.life] && (len(records) == fewRecords || slices.ContainsFunc(s.life.states, isLarge)) {
+			return false
+		}
+		records[s.life] = true
+	}
+	return true
 }
 
 // cursorPosition returns the position that a cursor names, or "". A cursor is a byte, the ordering fields as a key, and a checksum.

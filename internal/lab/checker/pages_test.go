@@ -180,6 +180,12 @@ func TestPagesThatStopEarly(t *testing.T) {
 	})
 }
 
+func TestAPageOfAFewSmallRecordsMayNotStopEarly(t *testing.T) {
+	judge(t, Options{RealBounds: true}, []scenario{
+		{"it says that it did", Paging, func(s *script) { s.shop().list(2, 3, a).stopsAt(a) }},
+	})
+}
+
 func TestAudit(t *testing.T) {
 	scanned := func(s *script) *script {
 		s.shop().scan(2, 3).row(a, 1).row(b, 1).row(c, 1).audit()

@@ -180,7 +180,9 @@ func (k *call) answer(t *try, reply *wire.Reply) {
 		k.note(t, nil, errNoReply) // Another copy of it may have been taken.
 	case redirect:
 	case reply.Error != nil:
-		k.note(t, nil, reply.Error)
+		if k.note(t, nil, reply.Error); k.client.onRefusal != nil && t.Via == 0 && k.awaits(t) {
+			k.client.onRefusal(reply.Error)
+		}
 	default:
 		k.note(t, reply, nil)
 	}

@@ -90,9 +90,15 @@ func (l *workload) brokenLink() {
 func (l *workload) mustServe(end time.Duration, while string) {
 	patient, persistent := l.newClient("patient"), l.newClient("persistent")
 	patient.timeout, persistent.timeout, persistent.persistent = leasesOver, leasesOver, true
+	persistent.onRefusal = func(e *api.Error) {
+		paced := l.snapshotChunkBytes == tinyChunks && strings.Contains(e.Message, pacedForACopy)
+		if !paced && (e.Code == api.Error_OVERLOADED || e.Code == api.Error_UNAVAILABLE) {
+			l.fail("a try was refused while %s: %v", while, e)
+		}
+	}
 	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
 		x, kind := oneOf(l.schedule, l.open, l.byEmail), l.rand.IntN(4)
-		// Only a parent that is being fenced may refuse a try, which the real client then repeats.
+		// A parent that is being fenced sends a try on, and the real client then repeats that. It may not refuse one.
 		c := patient
 		if t := l.view.TableNamed([]string{users, orders, x.Table, x.Table}[kind]); t.WantedShards != 0 || len(t.Steps) > 0 {
 			c = persistent
@@ -124,12 +130,15 @@ func (l *workload) mustServe(end time.Duration, while string) {
 // tinyChunks makes a snapshot so slow that a few writes a second outrun it.
 const tinyChunks = 256
 
+// pacedForACopy is in the refusal of a write that would outrun a snapshot.
+const pacedForACopy = "can be copied"
+
 // writePaced repeats a write that is refused for the sake of a snapshot which this schedule has made slow.
 // It repeats after no other refusal, and all its tries together get only the time of one.
 func (c *client) writePaced(req *api.WriteRequest, deadline time.Duration, done func()) {
 	c.write(req, func(*api.WriteReply) {
 		outrun := func(r *wire.Report) bool { return r.Shard == c.lastShard && len(r.CopiedTooSlowly) > 0 }
-		paced := c.snapshotChunkBytes == tinyChunks && strings.Contains(c.lastTry.Message, "can be copied") &&
+		paced := c.snapshotChunkBytes == tinyChunks && strings.Contains(c.lastTry.Message, pacedForACopy) &&
 			slices.ContainsFunc(c.reports(), outrun)
 		if !paced || c.now > deadline {
 			done()

@@ -28,6 +28,8 @@ type client struct {
 	timeout time.Duration
 	// Such a client takes the first refusal for an answer, unless it is persistent, as the real one is.
 	persistent bool
+	// onRefusal, unless nil, hears of each direct try that is refused in time, other than by a redirection.
+	onRefusal func(*api.Error)
 	// pause is about how long it waits between two pages.
 	pause time.Duration
 	// It can reach these nodes only by way of others, until the faults end. Its connections to them are refused, or else go silent.

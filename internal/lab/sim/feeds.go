@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -147,6 +148,23 @@ func (r *feedReader) noteStart(table *api.Table, page *api.ShardChangesReply) {
 	r.Started = r.now
 	dropped := table.Changes.MaxShardBytes != 0 && page.NowUs-page.To.TimeUs < int64(table.Changes.KeepS)*1e6/2
 	r.Late = r.Late || dropped && !r.Snapshot
+}
+
+// checkTrim is called once the first replica of a base shard has applied a command. Readers may be late or lose their
+// place under a bound in bytes, so changes must go only when the shard has really passed that.
+func (w *watched) checkTrim(trim *wire.Advance) {
+	kept := w.truth.table.GetChanges()
+	if trim.GetDroppedBytes() == 0 || kept.GetKeepS() != longKeepS || trim.DropThroughUs <= w.truth.inheritedFloorUs || w.process.losses > 0 {
+		return
+	}
+	had := trim.DroppedBytes
+	w.space.Scan([]byte{captured.Prefix}, []byte{captured.Prefix + 1}, false, func(key, value []byte) bool {
+		had += uint64(len(key) + len(value))
+		return true
+	})
+	if had <= kept.MaxShardBytes {
+		w.process.fail("shard %d has dropped changes of its feed, though it had only %d bytes of %d", w.id, had, kept.MaxShardBytes)
+	}
 }
 
 func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Duration) {

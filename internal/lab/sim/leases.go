@@ -36,6 +36,8 @@ type leases struct {
 	hidden map[api.LSN]func()
 	// alsoHas is a shadow's. It lists, by source, the hidden changes that were sent here too.
 	alsoHas map[api.ShardID][]api.LSN
+	// hides lists, by source, the changes that this index shard was told to hide, and has not been told to show.
+	hides map[api.ShardID][]api.LSN
 }
 
 type joining struct {
@@ -79,6 +81,7 @@ func (l watchedLeader) noteMark(intent *wire.Intent) {
 }
 
 func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Feed, sent time.Duration) {
+	w.noteRevealed(source, feed)
 	if feed.GetLease() {
 		if w.truth.terms[fetch.Leader] == 0 && !w.truth.partial {
 			w.process.fail("shard %d got a lease for a leader whose term is not known, so it cannot be checked", w.id)
@@ -90,6 +93,20 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 		}
 		delete(w.truth.alsoHas, source)
 	}
+}
+
+// noteRevealed takes a hidden change for shown once a feed lets an index shard show it.
+func (w *watched) noteRevealed(source api.ShardID, feed *wire.Feed) {
+	if len(w.truth.hides[source]) == 0 {
+		return
+	}
+	w.truth.hides[source] = slices.DeleteFunc(w.truth.hides[source], func(version api.LSN) bool {
+		if version > feed.GetRevealed() || slices.ContainsFunc(feed.Hidden, func(e *wire.Mutation) bool { return e.Version == version }) {
+			return false
+		}
+		w.process.truths[source].show(version)
+		return true
+	})
 }
 
 func (w *watched) noteJoining(fetch *wire.Fetch, feed *wire.Feed) {
@@ -139,7 +156,9 @@ func (w *watched) noteCommit(c *wire.Commit) {
 			continue
 		}
 		invalidatesElsewhere := func(other *wire.Mutation) bool { return other.Invalidates && other.Shard != e.Shard }
-		if !e.Hidden && slices.ContainsFunc(c.Mutations, invalidatesElsewhere) {
+		if e.Hidden {
+			t.hides[w.id] = append(t.hides[w.id], e.Version)
+		} else if slices.ContainsFunc(c.Mutations, invalidatesElsewhere) {
 			if t.alsoHas == nil {
 				t.alsoHas = map[api.ShardID][]api.LSN{}
 			}
@@ -215,6 +234,7 @@ func (w *watched) noteDefinition(command []byte) {
 	if c.Fill != nil {
 		w.noteFill(c.Fill)
 	}
+	w.checkTrim(c.Advance)
 	if c.Define == nil || c.Define.Dropping || c.Define.Version <= w.truth.table.GetVersion() {
 		return
 	}

@@ -94,6 +94,7 @@ func (w *watched) noteFill(answer *wire.Pulled) {
 		t.finals = nil
 	} else if answer.To.Final != nil {
 		t.finals = append(t.finals, answer.To.Final.Table.CloneVT())
+		t.inheritedFloorUs = max(t.inheritedFloorUs, answer.To.Final.Captured.GetFloorUs())
 	}
 	step := topology.ChildIn(view.Table(view.Shard(w.id).GetTable()), w.id)
 	if step == nil {

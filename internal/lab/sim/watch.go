@@ -58,6 +58,8 @@ type truth struct {
 	// finals are the definitions in the last answers that a child has had. Once it serves, it has ancestors.
 	finals    []*api.Table
 	ancestors []api.ShardID
+	// Its parents had dropped changes of the feed up to this time, some of them after it had copied those.
+	inheritedFloorUs int64
 	leases
 }
 
@@ -68,7 +70,7 @@ type lastWrite struct {
 }
 
 func newTruth() *truth {
-	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}, hides: map[api.ShardID][]api.LSN{}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }

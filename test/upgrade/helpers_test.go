@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -141,17 +140,14 @@ func (g gateway) send(method, path, body string, header ...string) (r reply) {
 	return r
 }
 
-var recordWrite = regexp.MustCompile(`^POST [^/]+/(put|update|delete|batch_write)$`)
-
 // try sends a call such as "POST orders/get" to the tables.
-// Like any caller, it asks again while the node is overloaded, or a change to the catalog has yet to finish.
+// Like any caller, it asks again while the node is overloaded.
 func (g gateway) try(call, body string) (r reply) {
 	g.t.Helper()
 	method, path, _ := strings.Cut(call, " ")
-	writesRecords := recordWrite.MatchString(call)
 	eventually(g.t, "an answer to "+call, func() bool {
 		r = g.send(method, "/v1/tables/"+path+"?timeout_ms=60000", body)
-		return r.Status != http.StatusTooManyRequests && (writesRecords || r.Status != http.StatusGatewayTimeout)
+		return r.Status != http.StatusTooManyRequests
 	})
 	return r
 }

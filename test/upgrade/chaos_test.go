@@ -1,0 +1,46 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// The checker gets the whole history of chaos's load, with its random tables, from before the upgrade until after it.
+func TestEveryPromiseHoldsThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	const eachStage = 3 * time.Second
+	link, newProgram := filepath.Join(t.TempDir(), "ledgerline"), localtest.PlainBinary(t)
+	must(t, os.Symlink(oldRelease(t, version.Format4).program, link))
+	cfg := chaos.Config{
+		Workload: workload.Config{Seed: 1, Shards: 12, Clients: 32, Rate: 100},
+		Nodes:    3, Dir: t.TempDir(), Binary: link, Out: t.Output(),
+	}
+	must(t, chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) (err error) {
+		load, stop := context.WithCancel(t.Context())
+		loaded := make(chan error, 1)
+		go func() { loaded <- lab.Run(load) }()
+		defer func() {
+			stop()
+			err = errors.Join(err, <-loaded)
+			lab.Resolve()
+		}()
+		must(t, errors.Join(os.Remove(link), os.Symlink(newProgram, link)))
+		for node := range cfg.Nodes {
+			workload.Sleep(load, eachStage)
+			lab.Cluster.Terminate(node)
+			must(t, lab.Cluster.Restart(node))
+		}
+		awaitFormat(t, connect(t, lab.Cluster), version.Known.Newest)
+		workload.Sleep(load, eachStage)
+		return nil
+	}))
+}

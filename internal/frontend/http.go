@@ -46,7 +46,8 @@ func (s *Server) newHTTPServer() *http.Server {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
 	// The API's methods check for themselves which table they are asked about.
-	for pattern, handler := range httpapi.Routes(httpBackend{records{Server: s}, audited{admin{Server: s}}}, s.turns) {
+	backend := ownHTTPBackend{httpBackend{records{Server: s}, audited{admin{Server: s}}}}
+	for pattern, handler := range httpapi.Routes(backend, s.turns) {
 		mux.Handle(pattern, s.guard(api.Grant_NONE, handler))
 	}
 	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, report(pprof.Index)))

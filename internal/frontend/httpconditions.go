@@ -8,9 +8,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
+// ownHTTPBackend is that of our own API alone. In DynamoDB's protocol an absent attribute equals nothing.
+type ownHTTPBackend struct{ httpBackend }
+
 // absentAsNull gives conditions that have come by HTTP their full meaning (expr.AbsentAsNull).
 // That waits for data format 5, or during an upgrade an answer would depend on which node had taken the call.
-func (h httpBackend) absentAsNull(conditions ...*api.Condition) {
+func (h ownHTTPBackend) absentAsNull(conditions ...*api.Condition) {
 	for _, c := range conditions {
 		if b := h.backend.Load(); c != nil && b != nil && !version.Lacks(b.Host.View().Format, version.Format5) {
 			expr.AbsentAsNull(c)
@@ -18,29 +21,29 @@ func (h httpBackend) absentAsNull(conditions ...*api.Condition) {
 	}
 }
 
-func (h httpBackend) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
+func (h ownHTTPBackend) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
 	h.absentAsNull(req.Condition)
 	h.records.WriteThen(ctx, req, then)
 }
 
-func (h httpBackend) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
+func (h ownHTTPBackend) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
 	h.absentAsNull(req.Filter...)
 	h.records.QueryThen(ctx, req, then)
 }
 
-func (h httpBackend) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+func (h ownHTTPBackend) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
 	h.absentAsNull(req.Filter)
 	return h.records.Scan(ctx, req)
 }
 
-func (h httpBackend) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+func (h ownHTTPBackend) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
 	for _, w := range req.Writes {
 		h.absentAsNull(w.GetCondition())
 	}
 	return h.records.BatchWrite(ctx, req)
 }
 
-func (h httpBackend) Transact(ctx context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
+func (h ownHTTPBackend) Transact(ctx context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
 	for _, w := range req.Writes {
 		h.absentAsNull(w.GetCondition())
 	}

@@ -209,6 +209,9 @@ type TxnStep struct {
 	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
 	// All parts of the transaction are checks, so no branch will be logged.
 	OnlyChecks bool `protobuf:"varint,21,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`
+	// Those of the transaction's other form, if it has one (schema.OtherForm).
+	OtherFingerprint uint64 `protobuf:"fixed64,22,opt,name=other_fingerprint,json=otherFingerprint,proto3" json:"other_fingerprint,omitempty"`
+	OtherDigest      []byte `protobuf:"bytes,23,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"`
 	// The branch is to fail if one of its records is busy, as v1.TransactRequest.may_move asks.
 	MayMove bool `protobuf:"varint,10,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
 	// How much of a transaction's limits the branch must leave to the others.
@@ -330,6 +333,20 @@ func (x *TxnStep) GetOnlyChecks() bool {
 		return x.OnlyChecks
 	}
 	return false
+}
+
+func (x *TxnStep) GetOtherFingerprint() uint64 {
+	if x != nil {
+		return x.OtherFingerprint
+	}
+	return 0
+}
+
+func (x *TxnStep) GetOtherDigest() []byte {
+	if x != nil {
+		return x.OtherDigest
+	}
+	return nil
 }
 
 func (x *TxnStep) GetMayMove() bool {
@@ -836,7 +853,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb3\x05\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x83\x06\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -850,7 +867,9 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vonly_checks\x18\x15 \x01(\bR\n" +
-	"onlyChecks\x12\x19\n" +
+	"onlyChecks\x12+\n" +
+	"\x11other_fingerprint\x18\x16 \x01(\x06R\x10otherFingerprint\x12!\n" +
+	"\fother_digest\x18\x17 \x01(\fR\votherDigest\x12\x19\n" +
 	"\bmay_move\x18\n" +
 	" \x01(\bR\amayMove\x121\n" +
 	"\x06others\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x06others\x12\x11\n" +

@@ -53,6 +53,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Fingerprint = m.Fingerprint
 	r.OnlyChecks = m.OnlyChecks
+	r.OtherFingerprint = m.OtherFingerprint
 	r.MayMove = m.MayMove
 	r.Others = m.Others.CloneVT()
 	r.Job = m.Job
@@ -73,6 +74,11 @@ func (m *TxnStep) CloneVT() *TxnStep {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
+	}
+	if rhs := m.OtherDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OtherDigest = tmpBytes
 	}
 	if rhs := m.Trail; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailEntry }); ok {
@@ -369,6 +375,12 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 		return false
 	}
 	if this.OnlyChecks != that.OnlyChecks {
+		return false
+	}
+	if this.OtherFingerprint != that.OtherFingerprint {
+		return false
+	}
+	if string(this.OtherDigest) != string(that.OtherDigest) {
 		return false
 	}
 	if !this.Others.EqualVT(that.Others) {
@@ -759,6 +771,23 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.OtherDigest) > 0 {
+		i -= len(m.OtherDigest)
+		copy(dAtA[i:], m.OtherDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherDigest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.OtherFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherFingerprint))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.OnlyChecks {
 		i--
@@ -1436,6 +1465,13 @@ func (m *TxnStep) SizeVT() (n int) {
 	if m.OnlyChecks {
 		n += 3
 	}
+	if m.OtherFingerprint != 0 {
+		n += 10
+	}
+	l = len(m.OtherDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Others != nil {
 		l = m.Others.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2092,6 +2128,47 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyChecks = bool(v != 0)
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprint", wireType)
+			}
+			m.OtherFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 290:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)

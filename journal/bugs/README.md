@@ -450,3 +450,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [DynamoDB's conditions took an absent attribute for null](bug-dynamodb-takes-absent-for-null.md)
+- [A retry across the rise of the format denied its write](bug-retry-has-another-form.md)
+- [A load balancer's copy of `DeleteItem` took a later item](bug-resent-delete-takes-a-later-item.md)
+- [A list of duplicates lacked or repeated a key](bug-page-of-duplicates-parts-a-value.md)
+- [An index on a list's item was taken for a table of DynamoDB's protocol](bug-list-item-index-on-a-dynamodb-table.md)
+- [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)

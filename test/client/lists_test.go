@@ -97,6 +97,9 @@ func TestAnIndexOverListsPagesBothWaysAndFindsDuplicatesAtAnyLimit(t *testing.T)
 			r.must(nil, err)
 			for _, d := range page.Duplicates {
 				email, _ := record.Doc(d.Match).Get("emails")
+				if fits := limit >= 7 || limit >= 2 && email.String() != `"all"`; fits && records[email.String()] > 0 {
+					t.Errorf("with the limit %d, the keys of %s are in two pages", limit, email)
+				}
 				records[email.String()] += len(d.Keys)
 			}
 			req.Cursor = page.Cursor

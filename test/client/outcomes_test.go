@@ -145,6 +145,7 @@ func TestEveryProtocolTellsWhatBecameOfLargeWrites(t *testing.T) {
 	t.Cleanup(func() { r.client.Close() })
 	r.check(r.client.Table("docs").Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 6}))
 	t.Run("transactions", r.largeTransactions)
+	t.Run("replies at gRPC's limit", r.repliesAtTheLimit)
 	t.Run("DynamoDB's protocol", r.largeStatements)
 }
 
@@ -187,6 +188,26 @@ func (r *rig) largeTransactions(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The last record takes the reply from a little over 4 MiB down, until one is made. The caller's library must refuse none.
+func (r *rig) repliesAtTheLimit(t *testing.T) {
+	const others, size = 11, 380_000
+	r.fill(others, size)
+	send, got := r.byGRPC(0), told{code: "invalid"}
+	for last := 4<<20 - others*size; got.code == "invalid"; last -= 200 {
+		r.await("a put is taken", func() bool {
+			_, err := r.client.Table("docs").Put(t.Context(), client.Fields{"id": others, "text": marker + strings.Repeat("x", last)})
+			return err == nil
+		})
+		r.await("the transaction is taken", func() bool {
+			got = send(t, listOf(others+1, `{"table": "docs", "delete": {"key": {"id": %d}, "return_old": true}}`))
+			return got.code != "overloaded"
+		})
+	}
+	if got != (told{records: others + 1}) {
+		t.Errorf("the caller was told %+v", got)
 	}
 }
 

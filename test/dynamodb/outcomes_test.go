@@ -45,3 +45,35 @@ func (r *rig) itemCount(t *testing.T) {
 		}
 	}
 }
+
+func (r *rig) absentIsNotNull(t *testing.T) {
+	key, equal := item{"pk": s("unpaid"), "sk": n(0)}, new("paid = owed")
+	r.putAll(key)
+	_, err := r.DeleteItem(t.Context(), &dynamodb.DeleteItemInput{TableName: new("shop"), Key: key, ConditionExpression: equal})
+	wantCode(t, err, "ConditionalCheckFailedException")
+	_, err = r.TransactWriteItems(t.Context(), &dynamodb.TransactWriteItemsInput{TransactItems: []types.TransactWriteItem{
+		{Delete: &types.Delete{TableName: new("shop"), Key: key, ConditionExpression: equal}},
+	}})
+	wantCode(t, err, "TransactionCanceledException")
+}
+
+func (r *rig) onlyChecks(t *testing.T) {
+	key := item{"pk": s("checked"), "sk": n(0)}
+	absent := types.TransactWriteItem{ConditionCheck: &types.ConditionCheck{TableName: new("shop"), Key: key, ConditionExpression: new("attribute_not_exists(pk)")}}
+	transact := func(token string, part types.TransactWriteItem, options ...func(*dynamodb.Options)) error {
+		_, err := r.TransactWriteItems(t.Context(), &dynamodb.TransactWriteItemsInput{ClientRequestToken: &token, TransactItems: []types.TransactWriteItem{part}}, options...)
+		return err
+	}
+	// A reader uses up no token of a writer's, and a writer's checks get the same answer again.
+	for i, err := range []error{
+		transact("put", absent, signedBy(r.credentials(t, "checker", "shop:read"))),
+		transact("check", absent),
+		transact("put", types.TransactWriteItem{Put: &types.Put{TableName: new("shop"), Item: key}}),
+		transact("check", absent),
+	} {
+		if err != nil {
+			t.Errorf("call %d got %v", i, err)
+		}
+	}
+	wantCode(t, transact("another", absent), "TransactionCanceledException")
+}

@@ -118,6 +118,8 @@ func TestTheGoSDK(t *testing.T) {
 	t.Run("a unique email", r.uniqueEmail)
 	t.Run("a batch with a duplicate", r.failedBatch)
 	t.Run("a description counts the items", r.itemCount)
+	t.Run("absent attributes are unequal", r.absentIsNotNull)
+	t.Run("transactions that only check", r.onlyChecks)
 	t.Run("an increment whose replies are lost", r.lostReplies)
 	t.Run("a late try of DeleteTable", r.lateDelete)
 	t.Run("late tries for a table that is gone", r.lateForNoTable)

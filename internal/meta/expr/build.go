@@ -84,6 +84,37 @@ func AbsentAsNull(c *api.Condition) *api.Condition {
 	return c
 }
 
+// OtherForm returns a checked condition with the step of AbsentAsNull if it lacks that, and otherwise without it.
+// It returns nil if the step makes no difference.
+func OtherForm(c *api.Condition) *api.Condition {
+	if len(c.GetTerms())+len(c.GetOperands()) == 0 {
+		return nil
+	}
+	other := AbsentAsNull(c.CloneVT())
+	if other.EqualVT(c) {
+		undoAbsentAsNull(other)
+	}
+	if other.EqualVT(c) {
+		return nil
+	}
+	return other
+}
+
+func undoAbsentAsNull(c *api.Condition) {
+	for _, term := range c.Terms {
+		undoAbsentAsNull(term)
+	}
+	bare := slices.Clone(c.Operands)
+	for i, o := range bare {
+		if o.GetOp() == api.Operand_OR_ELSE && len(o.Operands) == 2 && o.Operands[1].EqualVT(Value(record.Null())) {
+			bare[i] = o.Operands[0]
+		}
+	}
+	if AbsentAsNull(Test(c.Op, slices.Clone(bare)...)).EqualVT(c) {
+		c.Operands = bare
+	}
+}
+
 // Add adds to a number, or to a set.
 func Add(path *api.Path, v record.Value) *api.Action {
 	return &api.Action{Op: api.Action_ADD, Path: path, Operand: Value(v)}

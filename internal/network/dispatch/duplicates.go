@@ -148,8 +148,19 @@ func (h *search) confirm(ctx context.Context, v *holders) error {
 
 func (h *search) keyOf(row []byte) []byte { return keys.Document(h.table.Key, h.order.RecordKey(row)) }
 
+func (h *search) hasRoomFor(v *holders) bool {
+	size := 0
+	for _, row := range v.rows {
+		size += len(h.keyOf(row))
+	}
+	return len(v.rows) <= h.keysLeft && size <= h.bytesLeft
+}
+
 // list adds a value's keys to the page, and reports whether there was room for all.
 func (h *search) list(v *holders, unfinished bool) bool {
+	if len(h.page.Duplicates) > 0 && (unfinished || !h.hasRoomFor(v)) {
+		h.keysLeft = 0 // Its rows could move between two pages, so it begins the next, which may hold them all.
+	}
 	if h.filled() {
 		return false
 	}

@@ -1,7 +1,7 @@
 // Package ingress owns the connections that others make to a node, and decides which may stay.
 //
 // A connection begins as a stranger's. It may then send little, and for a short time. A listener
-// never stops accepting: when its strangers weigh too much, the oldest from the heaviest address
+// never stops accepting: when its strangers weigh too much, an old one from the heaviest address
 // is closed. So strangers cannot keep out a caller with credentials, who is one of
 // them for only a few round trips.
 //
@@ -153,14 +153,28 @@ func (l *Listener) evict() (evicted []*Conn) {
 		for _, o := range l.origins {
 			heaviest = max(heaviest, o.weight)
 		}
-		oldest := l.strangers.Front()
-		for oldest.Value.(*Conn).origin.weight != heaviest {
-			oldest = oldest.Next()
-		}
-		c := oldest.Value.(*Conn)
+		c := l.weakest(heaviest)
 		c.leaveStrangers()
 		c.closed = true
 		evicted = append(evicted, c)
 	}
 	return evicted
+}
+
+// weakest returns the oldest stranger from an address of some weight, unless the older half from there has one that has sent
+// nothing. So idle connections do not end a handshake from their own address. The newer half may just have had no time to speak.
+func (l *Listener) weakest(weight int) (oldest *Conn) {
+	for at, passed := l.strangers.Front(), 0; 2*passed < weight; at = at.Next() {
+		c := at.Value.(*Conn)
+		if oldest == nil && c.origin.weight == weight {
+			oldest = c
+		}
+		if oldest != nil && c.origin == oldest.origin {
+			if c.weight == ConnBytes {
+				return c
+			}
+			passed += c.weight
+		}
+	}
+	return oldest
 }

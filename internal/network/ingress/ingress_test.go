@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // pipes is a listener of connections in memory, from any address.
@@ -134,4 +135,24 @@ func TestAccountsThatTakeAllTheyCanInTurnLeaveAConnectionForAnother(t *testing.T
 		for held.Grow(1) {
 		}
 	}
+}
+
+func TestAHandshakeOutlastsAFloodFromItsOwnAddress(t *testing.T) {
+	const helloBytes = 300
+	flood := func(bytesEach int) error {
+		l := NewRegistry(Limits{Admitted: 8, Strangers: 8}).Listen(&pipes{})
+		caller, _ := connect(l, 1)
+		caller.Spend(helloBytes)
+		for range 100 {
+			c, _ := connect(l, 1)
+			if c.Spend(bytesEach); !open(c) {
+				t.Fatal("a new connection was closed at once")
+			}
+		}
+		return caller.Life.Err()
+	}
+	if flood(0) != nil {
+		t.Error("idle connections have ended the handshake")
+	}
+	xfail.Known(t, "a flood of handshakes ends one from its own address", flood(helloBytes))
 }

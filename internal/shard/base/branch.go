@@ -204,8 +204,10 @@ func (b *branch) readPart(key []byte) *wire.TxnOutcome {
 // repeatPart returns the outcome of a part whose key has a result under the transaction's request id.
 func (b *branch) repeatPart(w *write, result *wire.IdempotencyRecord) *wire.TxnOutcome {
 	var refusal *api.Error
+	same := isResultOf(result, b.step.Fingerprint, b.step.Digest) ||
+		len(b.step.OtherDigest) > 0 && isResultOf(result, b.step.OtherFingerprint, b.step.OtherDigest)
 	switch {
-	case !isResultOf(result, b.step.Fingerprint, b.step.Digest) || !b.recallReturned(w, result):
+	case !same || !b.recallReturned(w, result):
 		const text = "the request id has been used for a different write to this record; give each transaction its own"
 		refusal = api.Errorf(api.Error_INVALID, text).Because(api.Error_ID_REUSED)
 	case result.Refusal != nil:

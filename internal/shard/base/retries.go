@@ -210,14 +210,23 @@ func (l *leader) repeat(w *write, request []byte) {
 		w.req.Fail(l.untimely(request, w.Retry))
 		return
 	}
-	digest := schema.DigestOf(w.WriteRequest)
-	if isResultOf(result, schema.Fingerprint(w.WriteRequest), digest[:]) && l.recallReturned(w, result) {
+	same := isResultOfWrite(result, w.WriteRequest) || isResultOfWrite(result, schema.OtherForm(w.WriteRequest))
+	if same && l.recallReturned(w, result) {
 		l.answer(w, result)
 		return
 	}
 	reused := api.Errorf(api.Error_INVALID, "the request id has been used for a different write to this record; give each write an id of its own")
 	reused.Logged = w.Retry
 	w.req.Fail(reused)
+}
+
+// isResultOfWrite is false of nil.
+func isResultOfWrite(result *wire.IdempotencyRecord, w *api.WriteRequest) bool {
+	if w == nil {
+		return false
+	}
+	digest := schema.DigestOf(w)
+	return isResultOf(result, schema.Fingerprint(w), digest[:])
 }
 
 // isResultOf reports whether a result is that of a write. Anybody can make two fingerprints collide, and two keys' hashes,

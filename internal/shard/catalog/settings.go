@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
@@ -96,9 +97,11 @@ func sortedLabels(labels []*api.Label) []*api.Label {
 	return labels
 }
 
-// checkNewIndex passes any index of a table that DynamoDB's protocol has made, since that has only plain names.
-func checkNewIndex(t *api.Table, def *api.IndexDefinition) *api.Error {
-	if err := schema.CheckNewIndex(def); err != nil && !t.Restoring && !t.NarrowNumbers {
+// checkNewIndex passes any index that DynamoDB's protocol asks for, since that has only plain names.
+// Before data format 5 the index cannot say so, and all that shows is whether that protocol has made the table.
+func (l *leader) checkNewIndex(t *api.Table, def *api.IndexDefinition) *api.Error {
+	plain := def.PlainNames || t.NarrowNumbers && version.Lacks(l.ahead.Format, version.Format5)
+	if err := schema.CheckNewIndex(def); err != nil && !t.Restoring && !plain {
 		return shard.AsError(err)
 	}
 	return nil
@@ -132,9 +135,9 @@ func failedFirstIndex(t *api.Table, c *api.CreateTable) *api.Error {
 	return nil
 }
 
-func checkNewIndexes(c *api.CreateTable) (err *api.Error) {
+func (l *leader) checkNewIndexes(c *api.CreateTable) (err *api.Error) {
 	for _, first := range c.Indexes {
-		err = cmp.Or(err, checkNewIndex(&api.Table{Restoring: c.Origin != nil, NarrowNumbers: c.NarrowNumbers}, first.Definition))
+		err = cmp.Or(err, l.checkNewIndex(&api.Table{Restoring: c.Origin != nil, NarrowNumbers: c.NarrowNumbers}, first.Definition))
 	}
 	return err
 }

@@ -61,3 +61,17 @@ func TestAProtectedTableIsNotDropped(t *testing.T) {
 	protect("false")
 	w.do(w.dropTable("orders"))
 }
+
+func TestOnlyAnIndexOfPlainNamesMayLookLikeOneOnAListsItem(t *testing.T) {
+	w := newWorld(t, 3)
+	create := w.createTable("orders", 2)
+	create.GetAlter().GetCreateTable().NarrowNumbers = true
+	w.do(create)
+	for _, plain := range []bool{false, true} {
+		index := w.createIndex(false)
+		index.GetAlter().GetCreateIndex().Definition = &api.IndexDefinition{Partition: []string{"emails[0]"}, PlainNames: plain, Shards: 1}
+		if err := w.ask(index).Error; (err == nil) != plain {
+			t.Errorf("with plain names %v it got %v", plain, err)
+		}
+	}
+}

@@ -39,6 +39,9 @@ type attempt struct {
 	sites       []*site
 	fingerprint uint64
 	digest      []byte
+	// These are those of the transaction's other form, if it has one.
+	otherFingerprint uint64
+	otherDigest      []byte
 	// entry is for the shards' trails. It is nil before data format 5.
 	entry *api.TrailEntry
 	// onlyChecks says that the attempt is served as a transactional get is. It logs nothing, since its caller may only read.
@@ -73,6 +76,10 @@ func (t *transaction) begin(sites []*site) {
 	if t.writes != nil && !version.Lacks(h.term.View().Format, version.Format5) {
 		digest := schema.TransactionDigest(t.writes)
 		a.digest, a.entry = digest[:], a.trailEntry()
+		if other := schema.OtherFormOfTransaction(t.writes); other != nil {
+			digest := schema.TransactionDigest(other)
+			a.otherFingerprint, a.otherDigest = schema.TransactionFingerprint(other), digest[:]
+		}
 		a.onlyChecks = onlyReads(h.term.View(), quota.Account(t.req.Account)) &&
 			!slices.ContainsFunc(t.writes.Writes, func(w *api.WriteRequest) bool { return w.Op != api.WriteRequest_CHECK })
 	}
@@ -235,6 +242,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
 		step.StampedRetry = step.Stamped && a.writes.Retry && !version.Lacks(a.home.term.View().Format, version.Format5)
 		step.Digest, step.OnlyChecks = a.digest, a.onlyChecks
+		step.OtherFingerprint, step.OtherDigest = a.otherFingerprint, a.otherDigest
 		step.Trail = trail.EntryFor(s.shard, a.entry)
 		step.MaxReplyBytes = a.writes.GetMaxReplyBytes()
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard

@@ -1,0 +1,14 @@
+# A load balancer's copy of `DeleteItem` took a later item
+
+**Who found it.** The test of the promises.
+
+**How it showed.** A delete of an absent item succeeded, the item was put, and a paused node's copy of the delete then removed it.
+
+**Cause.** Only a retry's refusal was kept, and both copies said that they were the first try.
+
+**Fix.** The refusal of every stamped write is kept. So an SDK's failed condition now costs a commit. A cancelled transaction's
+first try is still not kept: its id is its `ClientRequestToken`, which a caller may use again once the condition holds, and the
+shard cannot tell that from a copy. Telling them apart would need the invocation's id in the stored result.
+
+**Test.** `TestALateCopyOfAStampedDeleteTakesNoLaterRecord`, which failed without it.
+`TestALateCopyOfACancelledStampedTransactionIsNotMade` is expected to fail.

@@ -456,3 +456,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A list of duplicates lacked or repeated a key](bug-page-of-duplicates-parts-a-value.md)
 - [An index on a list's item was taken for a table of DynamoDB's protocol](bug-list-item-index-on-a-dynamodb-table.md)
 - [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
+- [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
+- [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
+- [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)

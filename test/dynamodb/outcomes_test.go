@@ -7,6 +7,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (r *rig) failedBatch(t *testing.T) {
@@ -76,4 +78,18 @@ func (r *rig) onlyChecks(t *testing.T) {
 		}
 	}
 	wantCode(t, transact("another", absent), "TransactionCanceledException")
+}
+
+func (r *rig) guessedToken(t *testing.T) {
+	key := item{"pk": s("guessed"), "sk": n(0)}
+	call := &dynamodb.TransactWriteItemsInput{ClientRequestToken: new("order-1"), TransactItems: []types.TransactWriteItem{
+		{ConditionCheck: &types.ConditionCheck{TableName: new("shop"), Key: key, ConditionExpression: new("attribute_not_exists(pk)")}},
+	}}
+	must(r.TransactWriteItems(t.Context(), call, signedBy(r.credentials(t, "neighbour", "shop:read", "notes:write"))))
+	call.TransactItems = []types.TransactWriteItem{{Put: &types.Put{TableName: new("shop"), Item: key}}}
+	_, err := r.TransactWriteItems(t.Context(), call)
+	if err != nil {
+		wantCode(t, err, "IdempotentParameterMismatchException")
+	}
+	xfail.Known(t, "a key that writes elsewhere can use up a token that it guesses", err)
 }

@@ -62,8 +62,9 @@ func wantCode(t *testing.T, err error, code string) {
 }
 
 // credentials makes an API key as the guide says.
-func (r *rig) credentials(t *testing.T, name, grant string) aws.Credentials {
-	create := exec.CommandContext(t.Context(), localtest.Binary(t), "api-key", "create", name, grant, "--addr", r.Addresses()[0], "--certs", r.CertsDir(), "--timeout", "1m")
+func (r *rig) credentials(t *testing.T, name string, grants ...string) aws.Credentials {
+	create := exec.CommandContext(t.Context(), localtest.Binary(t), "api-key", "create", name, "--addr", r.Addresses()[0], "--certs", r.CertsDir(), "--timeout", "1m")
+	create.Args = append(create.Args, grants...)
 	show := exec.CommandContext(t.Context(), localtest.Binary(t), "api-key", "aws")
 	show.Stdin = strings.NewReader(string(must(create.Output())))
 	words := strings.Fields(strings.ReplaceAll(string(must(show.Output())), "=", " "))
@@ -120,6 +121,7 @@ func TestTheGoSDK(t *testing.T) {
 	t.Run("a description counts the items", r.itemCount)
 	t.Run("absent attributes are unequal", r.absentIsNotNull)
 	t.Run("transactions that only check", r.onlyChecks)
+	t.Run("a guessed token", r.guessedToken)
 	t.Run("an increment whose replies are lost", r.lostReplies)
 	t.Run("a late try of DeleteTable", r.lateDelete)
 	t.Run("late tries for a table that is gone", r.lateForNoTable)

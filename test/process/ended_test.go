@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
@@ -26,6 +28,7 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	s, _ := startApart(t, local.Config{})
 	alice, serial := s.newAdmin(t, "alice")
 	operator, backups := s.copyAuthority(t), t.TempDir()
+	lent := s.cli(t, "api-key", "create", "lent", "*:read")
 	leaked, good := s.cli(t, "api-key", "create", "leaked", "*:admin"), s.cli(t, "api-key", "create", "good", "*:read")
 	for i := range s.Nodes() {
 		eventually(t, "the keys to work", func() bool { return s.codeOfKey(i, good) == http.StatusOK })
@@ -38,6 +41,11 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	for i := range s.Nodes() {
 		eventually(t, "the node's return", func() bool { return s.codeOfKey(i, leaked) == http.StatusOK })
 	}
+	check := func() bool { return run(t, s.command(t, "status", "--check", "--certs", operator)...).wait() == nil }
+	eventually(t, "a check that sees the keys", check)
+	_, err := s.client(t, leaked).Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "lent"}})
+	must(t, err)
+	eventually(t, "a check after a program's revocation", check)
 	s.cli(t, "api-key", "revoke", "leaked", "--certs", operator)
 	s.cli(t, "certs", "revoke", serial, "--certs", operator)
 
@@ -49,7 +57,7 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	restart(t, s.Cluster, 0, 1, 2)
 	staysRevoked := func() {
 		for i := range s.Nodes() {
-			if code, _ := s.http(alice, i, "GET /metrics", ""); code == http.StatusOK || s.codeOfKey(i, leaked) == http.StatusOK {
+			if code, _ := s.http(alice, i, "GET /metrics", ""); slices.Contains([]int{code, s.codeOfKey(i, leaked), s.codeOfKey(i, lent)}, http.StatusOK) {
 				t.Fatalf("node %d accepts revoked credentials", i)
 			}
 		}

@@ -127,11 +127,15 @@ func (r *reading) local() bool { return r.index != nil && r.index.Definition.Loc
 func (r *reading) whole() bool { return r.local() || r.global() && r.looksBeyondKeys(r.filter) }
 
 func (r *reading) looksBeyondKeys(c *api.Condition) bool {
+	exact := r.keys
+	if r.index.Definition.CaseInsensitive { // The entry's key has the spelling of the record's key alone.
+		exact = r.keys[1:]
+	}
 	var beyond func(o *api.Operand) bool
 	beyond = func(o *api.Operand) bool {
 		isKey := func(k keySchema) bool { return len(o.Path.Steps) == 1 && k.has(o.Path.Steps[0].Name) }
 		// Of a list, only the one element is in the entry's key.
-		inKey := o.Path == nil || slices.ContainsFunc(r.keys, isKey) && o.Path.Steps[0].Name != r.index.Definition.Each
+		inKey := o.Path == nil || slices.ContainsFunc(exact, isKey) && o.Path.Steps[0].Name != r.index.Definition.Each
 		return !inKey || slices.ContainsFunc(o.Operands, beyond)
 	}
 	return slices.ContainsFunc(c.GetOperands(), beyond) || slices.ContainsFunc(c.GetTerms(), r.looksBeyondKeys)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // folding finds its one item under every spelling, as an index that ignores case does.
@@ -36,6 +37,55 @@ func TestASelectCannotReadAnIndexOverAList(t *testing.T) {
 	w := httptest.NewRecorder()
 	Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request), func() {})
 	if reply := w.Body.String(); !strings.Contains(reply, "does not have the specified index") {
+		t.Errorf("got %s", reply)
+	}
+}
+
+func selectFrom(t *testing.T, backend Backend, where string) string {
+	w, request := httptest.NewRecorder(), `{"Statement": "SELECT * FROM orders.global WHERE `+where+`"}`
+	Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request), func() {})
+	return w.Body.String()
+}
+
+// respelled has an entry that still spells its item's value in capitals.
+type respelled struct{ *fake }
+
+func (f respelled) Query(_ context.Context, q *api.QueryRequest) (*api.QueryReply, error) {
+	if q.Full {
+		return &api.QueryReply{Records: [][]byte{f.item}}, nil
+	}
+	return &api.QueryReply{Records: [][]byte{record.Update(f.item, q.Match, nil)}}, nil
+}
+
+func TestAFilterJudgesTheCurrentSpelling(t *testing.T) {
+	backend := respelled{newFake(t)}
+	index := backend.table.Indexes[0].Definition
+	index.CaseInsensitive, index.Unique = true, false
+	if reply := selectFrom(t, backend, "tag = 'T'"); reply != `{"Items":[]}` {
+		t.Errorf("got %s", reply)
+	}
+}
+
+// swapping shows each query another owner of the value t. By the end the first has u, the second t, and the third none.
+type swapping struct{ *fake }
+
+func (swapping) Query(_ context.Context, q *api.QueryRequest) (*api.QueryReply, error) {
+	asked, _ := record.Doc(q.Match).Get("tag")
+	row := record.Doc{}.With("pk", asked).With("sk", record.Int(1)).With("tag", record.Text("t"))
+	return &api.QueryReply{Records: [][]byte{row}}, nil
+}
+
+func (swapping) TransactGet(_ context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
+	reply := &api.TransactGetReply{}
+	for i, tag := range []record.Value{record.Text("u"), record.Text("t"), record.Null()} {
+		reply.Results = append(reply.Results, &api.GetResult{Reply: &api.GetReply{Record: record.Doc(req.Gets[i].Key).With("tag", tag)}})
+	}
+	return reply, nil
+}
+
+func TestASelectGivesNoUniqueValueTwoOwners(t *testing.T) {
+	reply := selectFrom(t, swapping{newFake(t)}, "tag IN ['t', 'u', 'v']")
+	if strings.Count(reply, `"pk"`) != 2 || strings.Count(reply, `"tag":{"S":"t"}`) != 1 {
 		t.Errorf("got %s", reply)
 	}
 }

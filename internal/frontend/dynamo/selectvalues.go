@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/network/lookback"
 	"github.com/ledgerline/ledgerline/record"
@@ -91,7 +92,54 @@ func (c *call) fillSelection(s *selection, try *lookback.Try) error {
 			try.Note(reply.LagMs, reply.ForgottenMs)
 		}
 	}
+	return c.settleOwners(s)
+}
+
+// settleOwners keeps a unique value that has changed hands meanwhile from having two owners in one page.
+// It reads the rows again at one instant, beginning with those rivals, and puts each where it then belongs.
+func (c *call) settleOwners(s *selection) error {
+	for rival := s.firstRival(); rival >= 0; rival = s.firstRival() {
+		from := max(0, min(rival, len(s.rows)-api.MaxTransaction))
+		to := min(from+api.MaxTransaction, len(s.rows))
+		req := &api.TransactGetRequest{}
+		for _, r := range s.rows[from:to] {
+			req.Gets = append(req.Gets, &api.GetRequest{Table: s.read.table.Name, Key: keys.Document(s.read.table.Key, s.index.RecordKey(r.key))})
+		}
+		reply, err := c.backend.TransactGet(c.ctx, req)
+		if err != nil {
+			return err
+		}
+		current := &api.QueryReply{LagMs: s.lag}
+		for i, result := range reply.Results {
+			if result.Error != nil && !absent(result.Error) {
+				return result.Error
+			}
+			key, item := s.rows[from+i].key, result.Reply.GetRecord()
+			if entry, _ := s.index.Current(item, key, len(key)-len(s.index.RecordKey(key))); entry.Key != nil {
+				current.Records = append(current.Records, item)
+			}
+		}
+		s.rows = slices.Delete(s.rows, from, to)
+		if err := s.take(0, current); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// firstRival returns -1 unless two rows have one unique value. Then it sorts the rows by value, and returns the place of the first.
+func (s *selection) firstRival() int {
+	if !s.read.index.Definition.Unique {
+		return -1
+	}
+	byValue := slices.SortedFunc(slices.Values(s.rows), func(a, b selected) int { return bytes.Compare(a.key, b.key) })
+	for i := 1; i < len(byValue); i++ {
+		if bytes.Equal(s.index.ValueOf(byValue[i-1].key), s.index.ValueOf(byValue[i].key)) {
+			s.rows = byValue
+			return i - 1
+		}
+	}
+	return -1
 }
 
 // take adds the reply to one of the queries.

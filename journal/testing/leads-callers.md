@@ -1,0 +1,13 @@
+# Leads in the clients and protocols
+
+| Lead | Verdict | Evidence |
+|---|---|---|
+| `UpdateTable` loses its other changes. | [Fixed](../bugs/bug-update-table-is-left-half-made.md). | |
+| Our own drop ignores deletion protection. | [Fixed](../bugs/bug-native-drop-ignores-deletion-protection.md). | |
+| One large item fails a filtered `Scan`. | [Fixed](../bugs/bug-long-filter-fails-a-scan.md). | |
+| An embedded time keeps its zone. | Fixed already. | `TestAnEmbeddedTimeIsStoredAsAnyOtherTime` |
+| A version of 0 revives a record in a transaction or `WriteAll`. | Fixed already: the option itself refuses it. | `TestNoWriteRestsOnTheVersionOfARowThatHasNone` |
+| A transaction's reply of just about 4 MiB fails in gRPC's library. | Not real. It is refused before its commit, or arrives whole. | `TestEveryProtocolTellsWhatBecameOfLargeWrites`, in steps of 200 bytes across the limit |
+| A DynamoDB transaction that only checks gets another answer under its token. | Not real for a key that may write. | `TestTheGoSDK` |
+| A reader's check uses up a writer's `ClientRequestToken`. | Not for a key that only reads. Open for one that may write to another table: the writer is refused, and nothing is written. To mix the key into the id would have a transaction made twice if its retry came under a new key, or across the upgrade. | `TestTheGoSDK`, with an expected failure |
+| Parity's "composite GSI (gsi2)" fails in some runs. | The suite's fault: it reads an index for which it has not waited, and DynamoDB promises no more than we do. | By reading [the earlier runs](../features/dynamodb.md#outside-suites) only |

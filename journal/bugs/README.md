@@ -438,6 +438,13 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Our own drop ignored deletion protection](bug-native-drop-ignores-deletion-protection.md)
 - [A long filter and one large item failed a whole `Scan`](bug-long-filter-fails-a-scan.md)
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
+- [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
+- [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
+- [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
+- [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
+- [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
+- [A restore did not say that a stopped follower had writes left to fetch](bug-no-warning-of-a-followers-writes.md)
+- [Commands ignored a signal while their pipe was stalled](bug-signal-beside-a-stalled-pipe.md)
 - [A count during an upgrade looked exact](bug-count-in-an-upgrade-looks-exact.md)
 - [A list of partial transactions looked complete](bug-list-of-partial-transactions-looks-complete.md)
 - [A list of duplicates could have a holder twice](bug-duplicate-lists-a-holder-twice.md)
@@ -446,3 +453,15 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
 - [A watch hardly advanced on a slow link](bug-watch-never-catches-up-on-a-slow-link.md)
+- [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
+- [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)
+- [A restored table lacked settings, in silence](bug-settings-lost-by-a-restore.md)
+- [DynamoDB's conditions took an absent attribute for null](bug-dynamodb-takes-absent-for-null.md)
+- [A retry across the rise of the format denied its write](bug-retry-has-another-form.md)
+- [A load balancer's copy of `DeleteItem` took a later item](bug-resent-delete-takes-a-later-item.md)
+- [A list of duplicates lacked or repeated a key](bug-page-of-duplicates-parts-a-value.md)
+- [An index on a list's item was taken for a table of DynamoDB's protocol](bug-list-item-index-on-a-dynamodb-table.md)
+- [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
+- [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
+- [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
+- [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)

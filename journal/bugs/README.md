@@ -464,3 +464,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
 - [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)
+- [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)

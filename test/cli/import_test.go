@@ -98,3 +98,18 @@ func importOnAFullDisk(s shell) {
 	s.ok("import full in.jsonl", `Imported 2 records`)
 	s.ok("get full id=1", ``)
 }
+
+// Without a witness, the same command would still skip the line after a restore had undone the record that it met.
+func TestASkippedLineLeavesAWitness(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, localtest.Start(t, local.Config{Nodes: 1}))
+	s.ok("table create taken --shards 1", ``)
+	for _, name := range []string{"first.jsonl", "second.jsonl"} {
+		s.write(name, `{"id":1}`)
+		s.ok("import taken --if-absent "+name, ``)
+	}
+	s.ok("import taken --if-absent second.jsonl", `(?s)imported before.*Skipped 1`)
+	if note, err := os.ReadFile(filepath.Join(s.dir, "second.jsonl.imported")); !strings.Contains(string(note), `"token":"`) {
+		t.Errorf("the import has left %s: %v", note, err)
+	}
+}

@@ -21,7 +21,7 @@ type Position struct {
 	Refused  int64 `json:"refused"`
 	Skipped  int64 `json:"skipped"`
 	InDoubt  int64 `json:"in_doubt"`
-	// Witnesses stand for all the lines that are known to be written.
+	// Witnesses stand for all the lines that are known to be written, and for the records that made others be skipped.
 	Witnesses []Witness `json:"witnesses,omitempty"`
 }
 

@@ -266,7 +266,7 @@ func (r *importer) sendFirstLines(ctx context.Context, runs [][]*line) (unfinish
 		first, answer := runs[i][0], answers[i]
 		if finished[i] = len(runs[i]) == 1 && answer.GetReply() != nil && !r.strayed(answer.Reply); finished[i] {
 			first.mark = written
-			r.noteWritten(first, answer.Reply)
+			r.addWitness(first, answer.Reply.Token)
 		} else {
 			first.answer = answer
 		}
@@ -291,9 +291,9 @@ func (r *importer) strayed(reply *api.WriteReply) bool {
 	return slices.ContainsFunc(t.Positions, func(p token.Position) bool { return p.Table != r.Table.Id })
 }
 
-func (r *importer) noteWritten(l *line, reply *api.WriteReply) {
+func (r *importer) addWitness(l *line, token string) {
 	partition := r.Table.Key[:cmp.Or(int(r.Table.PartitionFields), len(r.Table.Key))]
-	r.written.add(reply.Token, func() []byte { return fieldsOf(l.doc, partition) })
+	r.written.add(token, func() []byte { return fieldsOf(l.doc, partition) })
 }
 
 // try sends a line once, unless a bulk write has just done so.
@@ -355,7 +355,7 @@ func (r *importer) put(ctx context.Context, l *line) error {
 	write := func(retry bool) error {
 		reply, err := r.try(ctx, l, retry)
 		if strayed = err == nil && r.strayed(reply); err == nil && !strayed {
-			r.noteWritten(l, reply)
+			r.addWitness(l, reply.Token)
 		}
 		return err
 	}
@@ -380,6 +380,8 @@ func (r *importer) put(ctx context.Context, l *line) error {
 		return err
 	}
 	if l.mark, l.skipped = written, errors.Is(outcome, client.ErrConditionFailed); l.skipped {
+		refusal, _ := errors.AsType[*api.Error](outcome)
+		r.addWitness(l, refusal.GetToken())
 		return nil
 	} else if outcome != nil {
 		l.mark = unwritten

@@ -150,3 +150,13 @@ func TestAReaderStartsAgainOnlyWhileThatLeavesNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotThatOutlastsItsChangesIsRefused(t *testing.T) {
+	s := begin(t)
+	s.retain(&api.ChangeRetention{KeepS: 3})
+	s.churn("ann", 1)
+	c := s.consume("ann", api.ChangesRequest_SNAPSHOT)
+	s.churn("ann", 1)
+	s.Run(2 * time.Minute)
+	c.next().gets(api.Error_CURSOR_EXPIRED)
+}

@@ -55,3 +55,12 @@ func TestAMergeThatWaitsForOneParentTakesWritesToTheOthers(t *testing.T) {
 	s.Run(time.Second)
 	xfail.Known(t, "a merge waits for one parent", s.put("bob", `"n":1`).failsWithin(timeout))
 }
+
+// The table's shards enforce an index until its own shards have logged that they answer no more lookups.
+func TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn(t *testing.T) {
+	s, x := annSignedUp(t)
+	x.shard().Crash()
+	x.becomes(api.Index_RETIRING)
+	s.Run(time.Minute)
+	xfail.Known(t, "a unique index without its majority cannot be dropped", s.signUp("bob", "b@x").failsWithin(timeout))
+}

@@ -35,6 +35,7 @@ byte granted[W];   /* to this claimant */
 byte name[3], grants[3];
 bool wentOn[3];
 byte names = 3;
+bool asked;        /* a machine has dropped its claim, and gone on in a new incarnation, of which the witnesses know */
 bool ticketIsLast = true;   /* the node acknowledged nothing after it had written the ticket */
 
 init {
@@ -58,8 +59,14 @@ init {
        granted[w] = name[m]; grants[m] = grants[m] | 1 << w
 
     :: !wentOn[m] && size(grants[m]) >= (name[m] == KEEPER -> WITH_MARKER : WITHOUT_MARKER) ->
-       assert(ticketIsLast && !wentOn[0] && !wentOn[1] && !wentOn[2]);
+       assert(ticketIsLast && !asked && !wentOn[0] && !wentOn[1] && !wentOn[2]);
        wentOn[m] = true
+
+    /* A claim times out before any witness has heard it. */
+    :: !(grants[0] | grants[1] | grants[2]) -> asked = true;
+#ifndef NO_VOIDING
+       for (w : 0 .. W - 1) { holds[w] = false }
+#endif
 
     /* A claimant's process restarts, and its marker lets it keep its name. */
     :: grants[m] = 0

@@ -14,6 +14,6 @@ A test used to play the seeds themselves, but each change of timing shifts them.
 
 ## Two more, at `a369dac4`
 
-They came up in 1,000 random restores. Both are traced, and no fix was tried.
-- Seed 5788. The catalog's longest log has a voter that its restored node cannot make, since it still holds an earlier replica. The inquiry that ends an absence waits for that voter, so no vote counts. `status` names nobody, because the node runs. The node could answer in the voter's place, as it does in a recovery. `TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica` stages that inquiry alone, and is expected to fail.
-- Seed 5862. An index's empty replicas have adopted a history that a later restore took from every disk. They take the only copy that is left for stale, and wait for its node. `TestAnEmptyReplicaHeedsTheOnlyCopyThoughItHasAdoptedALostHistory` stages that state, and is expected to fail.
+They came up in 1,000 random restores. Both are traced and fixed. With the two fixes applied to that commit, both seeds pass.
+- Seed 5788. The catalog's longest log has a voter that its restored node cannot make, since it still holds an earlier replica. The inquiry that ends an absence waits for that voter, so no vote counts. `status` names nobody, because the node runs. The earlier replica now answers in the voter's place, with its own crash vector, which has any give-up that the node knows of. `TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica` stages that inquiry alone, and was expected to fail.
+- Seed 5862. An index's empty replicas have adopted a history that a later restore took from every disk. They take the only copy that is left for stale, and wait for its node. They now drop that history once their view is confirmed, and every other node that may hold the shard has shown that it has nothing. `TestAnEmptyReplicaHeedsTheOnlyCopyThoughItHasAdoptedALostHistory` stages that state. As an expected failure it also took the answering node for lost, which is mended.

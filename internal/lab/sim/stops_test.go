@@ -176,6 +176,42 @@ func TestOnlyOneDiskRedeemsADeposit(t *testing.T) {
 	}
 }
 
+// Two machines are copied during planned stops, and their next starts reach no witness in time. They take a write with the
+// third. Then they are set back, while that one is down.
+func TestSnapshotsDoNotRedeemTheDepositsOfClaimsThatTimedOut(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 9)
+	holders := w.holders(id)
+	pair, snapshots := holders[:2], map[*machine]*disk{}
+	for _, m := range pair {
+		m.stopAndWait()
+		snapshots[m] = m.copyDisk()
+	}
+	mend := w.cutOffTogether(pair)
+	for _, m := range pair {
+		m.startAgain(true)
+	}
+	w.sleep(5 * time.Second)
+	mend()
+	w.serves("after the reboots")
+	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+		w.fail("the write: %v", err)
+	}
+	w.sleep(2 * time.Second)
+
+	switchOff(holders[2])
+	for _, m := range pair {
+		m.crash(true)
+		m.disk = snapshots[m]
+		m.boot()
+	}
+	if w.leadsAndAnswers(id, pair...) {
+		w.fail("the snapshots serve")
+	}
+	holders[2].startAgain(true)
+	w.allCommit(settleTimeout, "once the third is back")
+}
+
 // The snapshot is stopped in good order while it still waits for its witnesses, and finds three others that answer.
 func TestADiskThatIsUnprovenMakesNoDeposit(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/deposit"
@@ -217,6 +218,22 @@ func withoutReplicasTalk(envelopes []*wire.Envelope) []*wire.Envelope {
 	return slices.DeleteFunc(envelopes, func(e *wire.Envelope) bool {
 		return e.ToShard != 0 && e.GetRequest() == nil && e.GetReply() == nil
 	})
+}
+
+// forgetOutlivedDeposits takes the view that is about to replace the node's. A node that has begun another incarnation
+// has gone on without its deposit, as when its claim timed out. A snapshot from the stop must not redeem that later.
+func (c *control) forgetOutlivedDeposits(next *topology.View) {
+	if len(c.meta.GetDeposits()) == 0 || c.view == nil {
+		return
+	}
+	held := len(c.meta.Deposits)
+	(*deposit.Book)(&c.meta.Deposits).Forget(func(node api.NodeID) bool {
+		known := c.view.Node(node)
+		return known != nil && known.Incarnation != next.Node(node).GetIncarnation()
+	})
+	if len(c.meta.Deposits) < held {
+		c.storeMeta(func() {})
+	}
 }
 
 func (c *control) hearDeposit(from api.NodeID, step *wire.DepositStep) {

@@ -82,7 +82,7 @@ func (m *Machine) ReceiveAnswer(from api.NodeID, a *wire.RejoinAnswer) {
 	if a.To != m.self {
 		return
 	}
-	m.reviseAdoptedHistory(a)
+	m.reviseAdoptedHistory(from, a)
 	other := peer{from, a.From, a.Lineage, a.Vector, a.Plan}
 	if !m.meet(other).heeds() {
 		return

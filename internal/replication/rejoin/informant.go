@@ -54,8 +54,25 @@ func (m *Machine) forgetVector(adopted []*wire.Restart) {
 
 // reviseAdoptedHistory drops the restarts that an empty replica has adopted, once a current disk shows a group that
 // follows the latest plan. The adopted history may have been abandoned since, and it would refuse its leader for good.
-func (m *Machine) reviseAdoptedHistory(a *wire.RejoinAnswer) {
+func (m *Machine) reviseAdoptedHistory(from api.NodeID, a *wire.RejoinAnswer) {
 	if m.Empty() && a.Current && !m.planMayBeOld() && a.Group.GetPlacementVersion() == m.plan().GetVersion() {
 		m.record.DropAdoptedHistory()
 	}
+	if a.Group.GetIndex() > 0 && len(m.record.stored.Restarts) > 0 && m.findsNoCopyBesides(from) {
+		m.record.DropAdoptedHistory()
+	}
+}
+
+// findsNoCopyBesides reports whether all other nodes that may hold the shard have answered, and have nothing of it.
+// If that node lacks the adopted history too, a later restore has taken it from every disk. To drop it is then no more
+// than another restore of this one.
+func (m *Machine) findsNoCopyBesides(node api.NodeID) bool {
+	if !m.mayForgetVector() || m.planMayBeOld() {
+		return false
+	}
+	facts := m.facts()
+	return m.newestGroup(facts).GetIndex() == 0 && !slices.ContainsFunc(m.voters(facts), func(v *api.Member) bool {
+		a := m.recovery.answers[v.Replica]
+		return v.Node != node && (a == nil || a.Copied)
+	}) && !facts.Copied
 }

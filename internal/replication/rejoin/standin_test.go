@@ -1,7 +1,6 @@
 package rejoin
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -157,16 +156,29 @@ func TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists(t *testing.T) {
 // A second restore has taken the adopted history from every disk. The copy that is left has recovered since.
 func TestAnEmptyReplicaHeedsTheOnlyCopyThoughItHasAdoptedALostHistory(t *testing.T) {
 	r := newRig(&api.Shard{Members: members("a")})
-	r.fake.standing.Confirmed, r.meta.NormalIn = true, 0
+	r.fake.standing.Confirmed, r.fake.watched, r.meta.NormalIn = true, true, 0
 	r.RecoverAgain()
 	r.record.adoptHistory([]*wire.Restart{{Id: 8, Vector: []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 5}}}})
 	r.ReceiveAnswer(2, &wire.RejoinAnswer{
 		From: 2, To: r.self, Vector: r.vector, Current: true, LastTerm: 2, LastIndex: 5,
 		Group: &wire.Group{Voters: members("ab"), Index: 1}, Lineage: &wire.Lineage{Nonces: []uint64{6}},
 	})
-	var ignored error
 	if r.phase == Recovering && r.recovery.answers[2] == nil {
-		ignored = errors.New("it takes that copy for stale")
+		t.Error("it takes that copy for stale")
 	}
-	xfail.Known(t, "an empty replica judges by a history that is lost", ignored)
+}
+
+// The silent member may have the adopted history.
+func TestAnEmptyReplicaKeepsItsAdoptedHistoryWhileAMemberIsSilent(t *testing.T) {
+	r := newRig(&api.Shard{Members: members("abc")})
+	r.fake.standing.Confirmed, r.fake.watched, r.meta.NormalIn = true, true, 0
+	r.RecoverAgain()
+	r.record.adoptHistory([]*wire.Restart{{Id: 8, Vector: []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 5}}}})
+	r.ReceiveAnswer(2, &wire.RejoinAnswer{
+		From: 2, To: r.self, Vector: r.vector, LastTerm: 2, LastIndex: 5,
+		Group: &wire.Group{Voters: members("abc"), Index: 1}, Lineage: &wire.Lineage{Nonces: []uint64{6}},
+	})
+	if r.recovery.answers[2] != nil {
+		t.Error("it heeds the stale copy")
+	}
 }

@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // unheeded is an absence that takes no note of an inquiry's end.
@@ -28,7 +27,7 @@ func TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica(t *testing.
 		asker.inquire(absence)
 		for _, question := range asker.node.sent {
 			other := others[question.GetReadIndex().GetTo()]
-			if other.set.Terms.Answer(question.GetReadIndex(), 0) { // A host drops a question that this does not answer.
+			if terms := other.set.Terms; terms.Answer(question.GetReadIndex(), 0) || terms.AnswerInPlace(question) { // As a host does.
 				asker.set.Receive(other.set.Self, question)
 			}
 		}
@@ -37,12 +36,24 @@ func TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica(t *testing.
 	if awaited := unheard(later); len(awaited) > 0 {
 		t.Fatalf("without a restore it waits for %v", awaited)
 	}
-	var waits error
-	for _, m := range unheard(earlier) {
-		if m.Replica != 4 {
-			t.Fatalf("it waits for %v", m)
-		}
-		waits = errors.New("the voter's node has the question, and does not answer")
+	if awaited := unheard(earlier); len(awaited) > 0 {
+		t.Errorf("it waits for %v", awaited)
 	}
-	xfail.Known(t, "an absence waits for a voter that its restored node cannot make", waits)
+}
+
+func TestANodeAnswersInAReplicasPlaceOnlyTheInquiryAndWithItsOwnVector(t *testing.T) {
+	terms := &Terms{ofCatalog: 3, byReplica: map[api.ReplicaID]*published{3: {vectorHash: 77}}}
+	for _, c := range []struct {
+		shard    api.ShardID
+		call     uint64
+		term     api.Term
+		to       api.ReplicaID
+		answered bool
+	}{{1, 0, 0, 4, true}, {2, 0, 0, 4, false}, {1, 9, 0, 4, false}, {1, 0, 5, 4, false}, {1, 0, 0, 2, false}} {
+		round := &wire.ReadIndex{From: 1, To: c.to, Term: c.term}
+		e := &wire.Envelope{ToShard: c.shard, Call: c.call, Body: &wire.Envelope_ReadIndex{ReadIndex: round}}
+		if terms.AnswerInPlace(e) != c.answered || c.answered && round.VectorHash != 77 {
+			t.Errorf("%+v becomes %v", c, round)
+		}
+	}
 }

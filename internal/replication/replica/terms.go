@@ -15,6 +15,8 @@ import (
 type Terms struct {
 	mu        sync.Mutex
 	byReplica map[api.ReplicaID]*published
+	// ofCatalog is the node's last replica of the catalog that has published anything.
+	ofCatalog api.ReplicaID
 }
 
 // published belongs to one replica, and is guarded by the lock of its Terms.
@@ -40,6 +42,19 @@ func (ts *Terms) Answer(m *wire.ReadIndex, now time.Duration) bool {
 	return true
 }
 
+// AnswerInPlace answers the catalog's inquiry (absence.go) for a replica that the node cannot make while it holds an
+// earlier one. If the node knows of a give-up at all, that is in the earlier one's vector. It answers no other round.
+func (ts *Terms) AnswerInPlace(e *wire.Envelope) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	m, held := e.GetReadIndex(), ts.byReplica[ts.ofCatalog]
+	if e.ToShard != api.CatalogShard || e.Call != 0 || m.Term != 0 || held == nil || ts.ofCatalog >= m.To {
+		return false
+	}
+	m.From, m.To, m.Ack, m.Promise, m.VectorHash = m.To, m.From, true, nil, held.vectorHash
+	return true
+}
+
 func (r *replica) publishTerm() {
 	ts := r.set.Terms
 	ts.mu.Lock()
@@ -53,7 +68,9 @@ func (r *replica) publishTerm() {
 	}
 	r.published.term, _, _ = r.log.HardState()
 	r.published.vectorHash = r.rejoin.Hash()
-	ts.byReplica[r.id] = &r.published
+	if ts.byReplica[r.id] = &r.published; r.shard == api.CatalogShard {
+		ts.ofCatalog = r.id
+	}
 }
 
 func (r *replica) withPromise(f func(*lease.Promise)) {

@@ -115,3 +115,19 @@ func TestADemotionIsSealed(t *testing.T) {
 		t.Errorf("after the seal the group is %v", group)
 	}
 }
+
+func TestNoChangeIsProposedThatWouldStrandTheLiveVoters(t *testing.T) {
+	demoted := Facts{Group: &wire.Group{Voters: members([]int{1, 2, 3}, nil), Demoted: 3}, Health: health{absent: []int{2}}}
+	if next := demoted.Next(); next != nil {
+		t.Errorf("without its other voter the leader proposes %v", next)
+	}
+	// Both movers have died, another is to come, and the follower that stays lags just now.
+	joint := Facts{
+		Leader: 1, Group: &wire.Group{Voters: members([]int{1, 2, 3, 4}, nil), Outgoing: 3, Incoming: 4},
+		Plan:   &api.Shard{Members: members([]int{1, 2, 3, 4, 5}, []int{3, 4})},
+		Health: health{behind: []int{2}, absent: []int{3, 4}},
+	}
+	if next := joint.Next(); next != nil {
+		t.Errorf("with two of four voters dead the leader proposes %v", next)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -52,5 +53,45 @@ func TestAnEmptyReplicaWithoutALeaderReportsThat(t *testing.T) {
 	}
 	if report := foundedBy(t, 1, 2, 3).report(); report.GetEmpty() {
 		t.Error("a founder reports that it is empty")
+	}
+}
+
+// watchedMachine tells when its term begins to lead.
+type watchedMachine struct {
+	blank
+	leads func()
+}
+
+func (m watchedMachine) Lead(shard.Term) shard.Leader {
+	m.leads()
+	return struct{ shard.Leader }{}
+}
+
+func TestATermThatBeginsInAHandOverTakesNoCommandAheadOfItsRestart(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	rebooted := []*wire.Incarnation{{Replica: 2, Number: 1}, {Replica: 3, Number: 1}}
+	r.rejoin.ReceiveVector(2, &wire.CrashVector{From: 2, To: 1, Vector: rebooted}, 0)
+	led := false
+	r.machine = watchedMachine{leads: func() {
+		if led = true; !r.term.changing {
+			t.Error("it takes commands, and has not proposed the restart")
+		}
+	}}
+	_ = r.raft.Campaign() // The state is checked below.
+	for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+		for _, from := range []api.ReplicaID{2, 3} {
+			r.step(r.decode(&wire.RaftMessage{Type: uint32(kind), From: from, To: 1, Term: 2}))
+		}
+		r.flush()
+	}
+	if r.term == nil {
+		t.Fatal("it was not elected")
+	}
+	r.raft.TransferLeader(2)
+	r.applied.Term = r.term.number
+	r.term.advanced()
+	r.raft.TransferLeader(1) // That calls the hand-over off.
+	if r.term.advanced(); !led {
+		t.Error("it does not lead once the hand-over has failed")
 	}
 }

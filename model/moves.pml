@@ -54,6 +54,7 @@ typedef Process {
   mtype phase = normal;
   byte answered, highest, newest; byte reported[N];
   bool promoted;      /* its own log or some answer has that change unapplied */
+  bool removing;      /* some answer has the removal */
   bool knowsDropped   /* its catalog no longer lists OUT, which may still answer */
 }
 
@@ -96,11 +97,14 @@ byte    later = 255; /* what all later leaders began with */
 #define neverVoted (id(me) == NEW && group == 0 && !self.promoted && majorityOf(self.answered, voters(0)))
 #endif
 
-/* Four voters can spare an answer, unless they are joint. */
+/* Four voters can spare an answer. If they are joint, only a voter that stays can, and only that of NEW. */
+#define MOVERS (bit(NEW) | bit(OUT))
+#define sparesMover (group == 1 && !self.removing && !lost && !(MOVERS & bit(id(me))) && \
+  (asked & ~self.answered) == bit(NEW) && !self.knowsDropped)
 #ifdef NO_ALL_ANSWERS_WHILE_JOINT
 #define enough (count(asked & ~self.answered) <= (group == 1))
 #else
-#define enough ((asked & ~self.answered) == 0)
+#define enough ((asked & ~self.answered) == 0 || sparesMover)
 #endif
 
 #define majorityShrinks(p) (count(counted(p)) / 2 < count(voters(r[p].stage)) / 2)
@@ -134,7 +138,7 @@ inline advance() {
   fi;
   if
   :: self.phase == catchingUp && reaches(self.log) ->
-     self.phase = normal; self.answered = 0; self.newest = 0; self.promoted = false; self.knowsDropped = false;
+     self.phase = normal; self.answered = 0; self.newest = 0; self.promoted = false; self.removing = false; self.knowsDropped = false;
      self.reported[0] = 0; self.reported[1] = 0; self.reported[2] = 0; self.reported[3] = 0
   :: else
   fi
@@ -163,6 +167,9 @@ inline take(whose, itsTerm, itsLog, itsStage) {
 #endif
 #ifndef NO_UNAPPLIED_PROMOTION
   self.promoted = self.promoted || itsStage == 0 && has(itsLog, PROMOTION);
+#endif
+#ifndef NO_UNAPPLIED_REMOVAL
+  self.removing = self.removing || has(itsLog, REMOVAL);
 #endif
   advance()
 }

@@ -453,3 +453,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
+- [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
+- [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)

@@ -17,3 +17,6 @@ Two siblings crowded a zone as well. Of two voters that were leaving, the wrong 
 **The cost.** Two fields in a group, in format 3. While the group is joint, a replica that reboots needs every other's answer, where four voters could spare one.
 Only the two that stay need each other, so that wait is needless beside a dead mover, while a leaving leader hands over or a voter lags (`TestAVoterRebootsBesideADeadMoverOfAJointGroup`, expected to fail). One schedule in some thousands meets it, and counts it as `NeedlessInJoint`.
 A rule that spares that answer held in three scopes of the model. It was left out, since three voters wait in the same case. A move that is called off in that moment costs an election. The library's check of proposed changes is off, since it knows only its own way out.
+
+**Later.** A voter that stays now does without the newcomer's answer, if the group is sealed and the other two have current disks and no removal logged. That test passes, and the script `joint-group-spares-its-newcomer` has the rule.
+`moves.pml` holds with it, and breaks under `-DNO_UNAPPLIED_REMOVAL`. Our first try spared either mover, and broke the model, which has no seal after a promotion. So the wait for a dead *outgoing* voter stays.

@@ -16,3 +16,6 @@ three nodes. There both histories are still possible.
 **Test.** `TestAPowerCutDoesNotWaitForANodeThatIsGivenUpAndAway`, `TestAGivenUpNodeIsEitherFilledAgainOrStaysEmptyForGood`, and
 `dark.pml` under `-DRETIRED`. `TestARestoredPairWaitsForAListedNodeThatHasLaterWrites` is unchanged. The expected failure in
 `TestAConnectedMajorityDoesNotWait` now has three nodes.
+
+**A changed test.** Restore 23 failed after this fix: a retired machine had returned, another was given up, and two replicas were left on three
+running machines. That is the cost above. The simulated operator now gives such a machine an empty disk, as `status` says, and all demands stay.

@@ -6,7 +6,7 @@ A review of the known bugs listed these. Both rules that 0.1.0 added to shorten 
 |---|---|---|
 | A reboot, or the return of a demoted voter, beside a dead machine | The surviving disk is the same bytes as a snapshot from before writes that only the dead one has. | `TestAConnectedMajorityDoesNotWait` |
 | Two long stops beside a dead member of the catalog | The two see the same if the third gave them up, took writes, and then died. | The same |
-| A reboot beside a dead mover of a joint group | A rule is possible, and [held in the model](bug-60-zone-lost-during-a-move.md). It would spare an answer for one step of a move, while the steps before and after wait in the same case. | `TestAVoterRebootsBesideADeadMoverOfAJointGroup` |
+| A reboot beside a dead mover of a joint group | [Fixed since](bug-60-zone-lost-during-a-move.md), for the mover that comes in. | None |
 | An adopted old backup gives up the rest, and outranks them | It looks the same as a survivor that lagged. Either side may have confirmed writes, and the operator has chosen. | `TestTheLiveClusterOutranksAnOldBackupThatGaveItUp` |
 | A table's last copy is still joining, or a split has lost its parent's last rows | No disk is known to have all the records, so serving would deny some. | `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining`, for the first only |
 | A stale disk that is over half full | The only room to be had is that of the shelved replica, which may be the last copy of some writes. | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` |

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -83,37 +81,38 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 }
 
 // The leader is the one that leaves, so the group stays joint while it hands over. The newcomer dies just then, and a voter that stays reboots.
-// Those two are no majority of a joint group, so the wait is needless.
+// Those two are no majority of a joint group, so a wait would be needless.
 // At a rare seed the group is at another step, so the disks say whether the case is staged.
 func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 	t.Parallel()
-	var waits error
-	for seed := uint64(1); seed <= 4 && waits == nil; seed++ {
+	staged := false
+	for seed := uint64(1); seed <= 4; seed++ {
 		w, _ := worldWithTables(t, seed, 3)
 		id, leader, followers := w.baseShardWith()
-		w.atStepOfMove(id, leader, 3, func(to *machine) {
-			to.crash(true)
-			followers[1].reboot()
-		})
-		w.sleep(5 * time.Second)
-		if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && len(r.WaitingFor) > 0 }) {
-			continue
-		}
 		further := func(p *process) bool {
 			_, _, pending := p.stored(id)
 			return slices.ContainsFunc(pending, takesVote)
 		}
-		if group := w.groupOf(id); !group.Joint() || group.Unsealed || slices.ContainsFunc(w.processes(), further) {
-			if seed == 4 {
-				t.Fatal("no seed leaves the group joint and sealed")
-			}
-			continue
+		isJoint := func() bool {
+			group := w.groupOf(id)
+			return group.Joint() && !group.Unsealed && !slices.ContainsFunc(w.processes(), further)
 		}
-		if waits = errors.New("the shard waits for the newcomer"); w.excuse(id) != &w.stats.GiveUps.NeedlessInJoint {
-			t.Errorf("seed %d: the operator does not count the wait as needless", seed)
+		w.atStepOfMove(id, leader, 3, func(to *machine) {
+			to.crash(true)
+			followers[1].reboot()
+		})
+		for range 100 {
+			w.sleep(50 * time.Millisecond)
+			staged = staged || isJoint()
+		}
+		waits := func(r *wire.Report) bool { return r.Shard == id && len(r.WaitingFor) > 0 }
+		if slices.ContainsFunc(w.reports(), waits) && isJoint() {
+			t.Errorf("seed %d: the shard waits for the newcomer", seed)
 		}
 	}
-	xfail.Known(t, "a joint group spares no answer, where it could spare one", waits)
+	if !staged {
+		t.Fatal("no seed leaves the group joint and sealed")
+	}
 }
 
 // The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,

@@ -84,3 +84,28 @@ func TestTheLiveClusterOutranksAnOldBackupThatGaveItUp(t *testing.T) {
 	}
 	xfail.Known(t, "an old backup that gives up the rest outranks them", undone)
 }
+
+// This is the test above, but the operator was right: the backup's side has since made a change that must last.
+func TestAnOldBackupThatGaveUpTheRestKeepsItsOwnChanges(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	backup, others := w.copyDisks(w.machines[:1]), w.machines[1:]
+	w.changeCatalog(creationOfSpare(1))
+	w.putBack(backup)
+	w.stopForAGiveUp(others, false)
+	w.bootAll(backup)
+	w.sleep(time.Second)
+	w.giveUp(others...)
+	creation := creationOfSpare(3)
+	creation.GetCreateTable().Name = "since"
+	w.newMachine().boot() // A new table needs two nodes.
+	w.sleep(5 * time.Second)
+	w.changeCatalog(creation)
+	for _, m := range others {
+		m.boot()
+	}
+	w.sleep(15 * time.Second)
+	if w.serves("once the others are back"); others[0].process.host.View().TableNamed("since") == nil {
+		w.fail("the table that was made after the give-up is gone")
+	}
+}

@@ -37,6 +37,7 @@ func (w *world) settle(when string) bool {
 			}
 			problem = cmp.Or(refusal, problem)
 			w.mendDuplicates()
+			w.renewRetired()
 			w.settleDisputes(reports)
 		}
 		unexcused := w.problem(reports, copies.excuses)

@@ -455,3 +455,15 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
 - [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
 - [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)
+- [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
+- [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)
+- [A restored table lacked settings, in silence](bug-settings-lost-by-a-restore.md)
+- [DynamoDB's conditions took an absent attribute for null](bug-dynamodb-takes-absent-for-null.md)
+- [A retry across the rise of the format denied its write](bug-retry-has-another-form.md)
+- [A load balancer's copy of `DeleteItem` took a later item](bug-resent-delete-takes-a-later-item.md)
+- [A list of duplicates lacked or repeated a key](bug-page-of-duplicates-parts-a-value.md)
+- [An index on a list's item was taken for a table of DynamoDB's protocol](bug-list-item-index-on-a-dynamodb-table.md)
+- [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
+- [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
+- [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
+- [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)

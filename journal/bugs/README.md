@@ -455,6 +455,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
 - [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
 - [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)
+- [A watch hardly advanced on a slow link](bug-watch-never-catches-up-on-a-slow-link.md)
 - [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
 - [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)
 - [A restored table lacked settings, in silence](bug-settings-lost-by-a-restore.md)
@@ -467,3 +468,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
 - [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)
+- [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)

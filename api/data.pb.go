@@ -1436,7 +1436,9 @@ type ScanRequest struct {
 	// with many readers, as `ledgerline export` does. See journal/features/bulk-speed.md.
 	Bulk bool `protobuf:"varint,255,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// The reply has, in place of rows, the latest changes of the segment. It is for `ledgerline export`.
-	Follow        *Follow `protobuf:"bytes,32,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow *Follow `protobuf:"bytes,32,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Native protocol only. Unless 0, an index shard stops early once it has checked so many rows, or its own limit.
+	MaxChecked    uint32 `protobuf:"varint,33,opt,name=max_checked,json=maxChecked,proto3" json:"max_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1597,13 @@ func (x *ScanRequest) GetFollow() *Follow {
 		return x.Follow
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetMaxChecked() uint32 {
+	if x != nil {
+		return x.MaxChecked
+	}
+	return 0
 }
 
 // Follow asks for changes that the shards' leaders keep only in memory, and only while somebody asks. If some are gone,
@@ -2968,7 +2977,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x92\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xb3\x04\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2990,7 +2999,9 @@ const file_api_data_proto_rawDesc = "" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
 	"duplicates\x12\x13\n" +
 	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\x12-\n" +
-	"\x06follow\x18  \x01(\v2\x15.ledgerline.v1.FollowR\x06follow\"v\n" +
+	"\x06follow\x18  \x01(\v2\x15.ledgerline.v1.FollowR\x06follow\x12\x1f\n" +
+	"\vmax_checked\x18! \x01(\rR\n" +
+	"maxChecked\"v\n" +
 	"\x06Follow\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x06R\x06reader\x121\n" +

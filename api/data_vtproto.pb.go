@@ -480,6 +480,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Duplicates = m.Duplicates
 	r.Bulk = m.Bulk
 	r.Follow = m.Follow.CloneVT()
+	r.MaxChecked = m.MaxChecked
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1596,6 +1597,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if !this.Follow.EqualVT(that.Follow) {
+		return false
+	}
+	if this.MaxChecked != that.MaxChecked {
 		return false
 	}
 	if this.Bulk != that.Bulk {
@@ -3347,6 +3351,13 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.MaxChecked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxChecked))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Follow != nil {
 		size, err := m.Follow.MarshalToSizedBufferVT(dAtA[:i])
@@ -5172,6 +5183,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Follow != nil {
 		l = m.Follow.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxChecked != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxChecked))
 	}
 	if m.Bulk {
 		n += 3
@@ -8743,6 +8757,25 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxChecked", wireType)
+			}
+			m.MaxChecked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxChecked |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)

@@ -461,3 +461,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
 - [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)
+- [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
+- [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)

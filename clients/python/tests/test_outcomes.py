@@ -170,6 +170,17 @@ class BlockingTest(unittest.TestCase):
         self.assertEqual(self.call(node, lambda db: db.table("t").get(KEY), timeout=6).record, KEY)
         self.assertRaises(ledgerline.Unavailable, self.call, node, lambda db: db.table("t").get(KEY), 1)
 
+    def test_a_watch_lets_a_slow_page_take_longer_than_the_timeout(self) -> None:
+        page = {"changes": [], "cursor": "next", "more": False, "lag_ms": 0, "in_snapshot": False}
+        pages = iter([page])
+        node = self.node(lambda _: next(pages, {}), seconds_per_byte=0.06)
+
+        def first_page(db: Any) -> Any:
+            watch = db.table("t").watch()
+            return next(watch) if isinstance(db, ledgerline.Client) else anext(watch)
+
+        self.assertEqual(self.call(node, first_page, timeout=4).cursor, "next")
+
 
 class AsyncTest(BlockingTest):
     def call(self, addresses: str | list[str], use: Callable[[Any], Any], timeout: float = 30) -> Any:

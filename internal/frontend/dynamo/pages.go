@@ -310,7 +310,7 @@ func cursorIn(place record.Doc) []byte {
 
 // placeOf returns a row's key and indexed attributes. An index takes a name with a dot for a path, so those may be nested.
 func (r *reading) placeOf(row record.Doc) (place record.Doc) {
-	if cursorIn(row) != nil {
+	if len(row) == 0 || cursorIn(row) != nil {
 		return row
 	}
 	for _, k := range r.keys {

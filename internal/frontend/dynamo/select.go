@@ -25,7 +25,7 @@ const maxPartitions = expression.MaxInOperands
 type selectToken struct {
 	// Digest is that of the statement and its parameters.
 	Digest uint64
-	// Partition is the number of the query that read the row with the key After.
+	// Partition is the number of the query that read the row with the key After. Without that, the query has yet to begin.
 	Partition uint
 	After     []byte
 }
@@ -200,9 +200,10 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 		(!decodeToken(*r.NextToken, &token) || token.Digest != digest || record.Check(token.After) != nil) {
 		return errNextToken
 	}
+	begun := len(token.After) > 0 || r.NextToken != nil && token.Partition == 0 // No page ends before its first query.
 	read := &reading{filter: s.Where, paging: &paging{
 		metered: r.metered, IndexName: s.Index, Limit: r.Limit, ConsistentRead: r.ConsistentRead,
-		ExclusiveStartKey: attribute.Place{Doc: token.After, Given: r.NextToken != nil},
+		ExclusiveStartKey: attribute.Place{Doc: token.After, Given: begun},
 	}}
 	if s.Columns != nil {
 		read.projection = expression.NewProjection(s.Columns...)

@@ -2,9 +2,14 @@ package dynamo
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
@@ -87,5 +92,54 @@ func TestASelectGivesNoUniqueValueTwoOwners(t *testing.T) {
 	reply := selectFrom(t, swapping{newFake(t)}, "tag IN ['t', 'u', 'v']")
 	if strings.Count(reply, `"pk"`) != 2 || strings.Count(reply, `"tag":{"S":"t"}`) != 1 {
 		t.Errorf("got %s", reply)
+	}
+}
+
+// distant takes a while over each query. Only the value t has a row.
+type distant struct {
+	*fake
+	delay time.Duration
+}
+
+func (f distant) Query(ctx context.Context, q *api.QueryRequest) (*api.QueryReply, error) {
+	time.Sleep(f.delay)
+	reply := &api.QueryReply{LagMs: new(uint32)}
+	if hasExactly(f.item, q.Match) {
+		reply.Records = [][]byte{f.item}
+	}
+	return reply, ctx.Err()
+}
+
+func TestASelectOfManyValuesAdvancesHoweverSlowItsQueriesAre(t *testing.T) {
+	values := "'t'"
+	for i := range maxPartitions - 1 {
+		values += fmt.Sprintf(", 'a%d'", i)
+	}
+	for _, c := range []struct {
+		unique    bool
+		delay     time.Duration
+		mostPages int
+	}{{true, 20 * time.Millisecond, 1}, {false, 20 * time.Millisecond, 1}, {true, 400 * time.Millisecond, 4}, {false, time.Second, 100}} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := distant{newFake(t), c.delay}
+			backend.table.Indexes[0].Definition.Unique = c.unique
+			token, items := "", 0
+			for range c.mostPages {
+				w, request := httptest.NewRecorder(), `{"Statement": "SELECT * FROM orders.global WHERE tag IN [`+values+`]"`+token+`}`
+				Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request), func() {})
+				var reply struct {
+					Items     []any
+					NextToken string
+				}
+				if err := json.Unmarshal(w.Body.Bytes(), &reply); err != nil || reply.Items == nil {
+					t.Fatalf("%+v got %s", c, w.Body)
+				}
+				if items += len(reply.Items); reply.NextToken == "" && items == 1 {
+					return
+				}
+				token = fmt.Sprintf(`, "NextToken": %q`, reply.NextToken)
+			}
+			t.Errorf("%+v has had %d items, and has not ended", c, items)
+		})
 	}
 }

@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/network/lookback"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
 )
 
 // An item can move between the values that a SELECT reads of a global index, while those are queried in turn. So the
 // queries look back, and also return the items that have just left. Each item is put where it now belongs, once.
+
+const maxValuesAtOnce = 8
 
 // selection is the rows of one such page, in the making.
 type selection struct {
@@ -32,6 +36,7 @@ type selection struct {
 }
 
 // selected is a row with its place: the number of its query, and its entry's key.
+// Without a key, it is the place before all the rows of its query, and its row is empty.
 type selected struct {
 	query int
 	key   []byte
@@ -55,9 +60,9 @@ func (c *call) rowsOfValues(s *selection) nextRows {
 			}
 			s.plans = append(s.plans, p)
 		}
-		err := lookback.Read(c.ctx, func(try *lookback.Try) error { return c.fillSelection(s, try) })
+		err := lookback.Read(c.ctx, lookback.Quick, func(try *lookback.Try) error { return c.fillSelection(s, try) })
 		if asError(err).GetReason() == api.Error_NEEDS_UPGRADE { // Before data format 5 no shard looks back.
-			err = c.fillSelection(s, &lookback.Try{})
+			err = c.fillSelection(s, nil)
 		}
 		return s.part(), err
 	}
@@ -66,33 +71,76 @@ func (c *call) rowsOfValues(s *selection) nextRows {
 func (c *call) fillSelection(s *selection, try *lookback.Try) error {
 	deadline, _ := c.ctx.Deadline()
 	s.rows, s.end, s.lag = nil, nil, new(uint32)
-	windows := []uint32{try.Ms()}
-	if s.read.index.Definition.Unique {
-		windows = slices.Compact([]uint32{0, try.Ms()}) // Only a plain lookup is sure to find a new owner.
-	}
+	var ahead []lookup
 	for at := 0; at < len(s.queries) && (s.end == nil || s.end.query >= at); at++ {
-		earlier, size := 0, 0
-		for ; earlier < len(s.rows) && s.rows[earlier].query < at; earlier++ {
-			size += len(s.rows[earlier].row)
-		}
-		if earlier > 0 && time.Until(deadline) < dataTimeout/2 {
-			s.endAt(s.rows[earlier-1])
+		if at > 0 && len(ahead) == 0 && time.Until(deadline) < dataTimeout/2 {
+			s.endAt(selected{query: at, row: record.Doc{}})
 			break
 		}
-		for _, ms := range windows {
-			q := s.queries[at].CloneVT()
-			q.Limit, q.MaxBytes, q.LookBackMs = uint32(s.limit-earlier), uint32(s.maxBytes-size), ms
-			reply, err := c.backend.Query(c.ctx, q)
-			if err == nil {
-				c.turns.Do(reply.SizeVT(), func() { err = s.take(at, reply) })
+		if len(ahead) == 0 {
+			ahead = c.lookUp(s.nextLookups(at, try.Ms()))
+		}
+		for ; len(ahead) > 0 && ahead[0].query == at; ahead = ahead[1:] {
+			l := ahead[0]
+			if asError(l.err).GetCode() == api.Error_OVERLOADED && at > 0 { // What has been read may be just what leaves no room.
+				s.endAt(selected{query: at, row: record.Doc{}})
+				return c.settleOwners(s)
 			}
-			if err != nil {
-				return err
+			if l.err == nil {
+				c.turns.Do(l.reply.SizeVT(), func() { l.err = s.take(at, l.reply) })
 			}
-			try.Note(reply.LagMs, reply.ForgottenMs)
+			if l.err != nil {
+				return l.err
+			}
+			if l.request.LookBackMs > 0 {
+				try.Note(l.request.LookBackMs, l.reply.LagMs, l.reply.ForgottenMs)
+			}
 		}
 	}
 	return c.settleOwners(s)
+}
+
+// lookup is one call for one of the queries.
+type lookup struct {
+	query   int
+	request *api.QueryRequest
+	reply   *api.QueryReply
+	err     error
+}
+
+// nextLookups returns the calls from some query on. A unique value has one row, so several of those are read side by side.
+// The first value goes alone, so that the others cannot take its memory.
+func (s *selection) nextLookups(at int, lookBackMs uint32) (all []lookup) {
+	limit, maxBytes := s.limit, s.maxBytes
+	for _, r := range s.rows {
+		if r.query < at {
+			limit, maxBytes = limit-1, maxBytes-len(r.row)
+		}
+	}
+	values, windows := 1, []uint32{lookBackMs}
+	if s.read.index.Definition.Unique { // Only a plain lookup is sure to find a new owner.
+		values, windows = min(at+1, limit, maxValuesAtOnce), slices.Compact([]uint32{0, lookBackMs})
+	}
+	for query := at; query < min(at+values, len(s.queries)); query++ {
+		for _, ms := range windows {
+			q := s.queries[query].CloneVT()
+			q.Limit, q.MaxBytes, q.LookBackMs = uint32(limit), uint32(maxBytes), ms
+			all = append(all, lookup{query: query, request: q})
+		}
+	}
+	return all
+}
+
+func (c *call) lookUp(all []lookup) []lookup {
+	var calls sync.WaitGroup
+	for i := range all {
+		calls.Go(func() {
+			defer contain.Panic(contain.As(&all[i].err))
+			all[i].reply, all[i].err = c.backend.Query(c.ctx, all[i].request)
+		})
+	}
+	calls.Wait()
+	return all
 }
 
 // settleOwners keeps a unique value that has changed hands meanwhile from having two owners in one page.
@@ -203,7 +251,7 @@ func (s *selection) queryOf(key []byte, row record.Doc) int {
 }
 
 func (s *selection) compare(a, b selected) int {
-	if s.queries[0].Descending {
+	if s.queries[0].Descending && a.key != nil && b.key != nil {
 		a.key, b.key = b.key, a.key
 	}
 	return cmp.Or(cmp.Compare(a.query, b.query), bytes.Compare(a.key, b.key))

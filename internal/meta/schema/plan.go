@@ -50,6 +50,8 @@ type Plan struct {
 	Format uint32
 	// LookBack also asks for the records that have left the range for another value within so long.
 	LookBack time.Duration
+	// MaxChecked, unless 0, lowers how many rows an index's page checks before it stops early.
+	MaxChecked int
 
 	// start is where the page begins. It has no key on a first page.
 	start cursor

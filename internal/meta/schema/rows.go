@@ -54,6 +54,7 @@ func (x *Index) ScanPlan(s *api.ScanRequest) (*Plan, error) {
 	if bytes.Compare(p.Lo, p.Hi) > 0 {
 		p.Hi = p.Lo
 	}
+	p.MaxChecked = int(s.MaxChecked)
 	return p, p.setRows(s, s.Filter)
 }
 

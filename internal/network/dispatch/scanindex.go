@@ -44,7 +44,11 @@ func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byt
 	if len(s.parts) == 1 || s.order.Local() || version.Lacks(s.View().Format, version.Format5) {
 		return s.readAtOnce(ctx)
 	}
-	err := lookback.Read(ctx, func(try *lookback.Try) (err error) {
+	margin := lookback.Quick
+	if s.req.Filter != nil {
+		margin = lookback.Slow
+	}
+	err := lookback.Read(ctx, margin, func(try *lookback.Try) (err error) {
 		s.try = try
 		rows, horizon, err = s.readAtOnce(ctx)
 		return err

@@ -175,6 +175,7 @@ func together(n int, call func(i int) error) error {
 
 func (s *scan) askAll(ctx context.Context, parts []*scanPart, rows, size int) error {
 	replies := make([]*api.ScanReply, len(parts))
+	s.lookBackMs = s.try.Ms()
 	if err := together(len(parts), func(i int) (err error) {
 		replies[i], err = s.ask(ctx, parts[i], rows, size)
 		return err

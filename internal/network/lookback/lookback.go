@@ -9,6 +9,7 @@ package lookback
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	// first is far more than a healthy index lags and its pages take, so one try nearly always does.
-	first = 500 * time.Millisecond
+	// Quick is far more than a healthy index lags and one of its pages takes, so one try nearly always does.
+	Quick = 500 * time.Millisecond
+	// Slow is the same for a page that may check thousands of rows.
+	Slow = 5 * Quick
 	// healthyLag is the bound of P5.
 	healthyLag = 2 * time.Second
 	// firstPause lets a new leader's memory grow.
@@ -26,46 +29,58 @@ const (
 
 // Try is one reading of all the pages.
 type Try struct {
-	window, lag, forgotten time.Duration
-	lagUnknown             bool
+	began       time.Time
+	margin, lag time.Duration
+	// asked is how far before the try began every shard was asked to look, and covered how far every one did.
+	asked, covered time.Duration
+	lagUnknown     bool
 }
 
-// Ms is the look_back_ms of its requests.
-func (t *Try) Ms() uint32 { return uint32(t.window.Milliseconds()) }
-
-// Note must be told of each reply.
-func (t *Try) Note(lagMs *uint32, forgottenMs uint32) {
-	if lagMs == nil {
-		t.lagUnknown = true
-		return
+// Ms is the look_back_ms of a request that is sent now. It grows, so that a try of many calls in turn is not in vain.
+// A nil Try does not look back.
+func (t *Try) Ms() uint32 {
+	if t == nil {
+		return 0
 	}
-	t.lag = max(t.lag, time.Duration(*lagMs)*time.Millisecond)
-	t.forgotten = max(t.forgotten, time.Duration(forgottenMs)*time.Millisecond)
+	return uint32(min(t.margin+2*time.Since(t.began), schema.MaxLookBack).Milliseconds())
+}
+
+// Note must be told of each reply, with the Ms of its request.
+func (t *Try) Note(askedMs uint32, lagMs *uint32, forgottenMs uint32) {
+	switch {
+	case t == nil:
+	case lagMs == nil:
+		t.lagUnknown = true
+	default:
+		reach := time.Duration(askedMs)*time.Millisecond - time.Since(t.began)
+		t.asked, t.covered = min(t.asked, reach), min(t.covered, reach-time.Duration(forgottenMs)*time.Millisecond)
+		t.lag = max(t.lag, time.Duration(*lagMs)*time.Millisecond)
+	}
 }
 
 // Read makes tries until one has looked back far enough. Only that one's pages are to be used.
+// The first looks back by a margin, Quick or Slow.
 //
 // A shard that is not healthy must not stop the reply, so a lag that is unknown, or both unhealthy and beyond the
 // shards' memory, ends the tries too. The reply reports that lag, which covers any row that a move has yet to bring.
-func Read(ctx context.Context, read func(*Try) error) error {
-	for window, pause := first, firstPause; ; {
-		try, began := Try{window: window}, time.Now()
+func Read(ctx context.Context, margin time.Duration, read func(*Try) error) error {
+	for pause := firstPause; ; {
+		try := Try{began: time.Now(), margin: margin, asked: math.MaxInt64, covered: math.MaxInt64}
 		if err := read(&try); err != nil {
 			return err
 		}
-		needed := time.Since(began) + try.lag
 		switch {
-		case needed < window-try.forgotten, try.lagUnknown:
+		case try.lag < try.covered, try.lagUnknown:
 			return nil
-		case needed >= window && window < schema.MaxLookBack:
-			window = min(2*needed, schema.MaxLookBack).Truncate(time.Millisecond)
+		case try.lag >= try.asked && margin < schema.MaxLookBack:
+			margin = min(2*(margin+try.lag-try.asked), schema.MaxLookBack)
 			continue
 		case try.lag > healthyLag:
 			return nil
 		}
 		select {
 		case <-time.After(pause):
-			pause = min(2*pause, first)
+			pause = min(2*pause, Quick)
 		case <-ctx.Done():
 			return api.Errorf(api.Error_UNAVAILABLE, "records change their indexed values faster than a page can follow; "+
 				"try again, or with a smaller limit")

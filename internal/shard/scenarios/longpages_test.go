@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/record"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 var disputed = []*api.Condition{{Field: "disputed", Value: record.Bool(true)}}
@@ -225,4 +226,18 @@ func TestAPageOfTooManyRoundsForItsTimeStopsEarly(t *testing.T) {
 		got, q.Cursor = append(got, page.ids()...), page.reply.GetQuery().Cursor
 	}
 	s.expect(slices.Equal(got, want), "found %q, want %q", got, want)
+}
+
+func TestAScanChecksNoMoreRowsThanItsCallerAllows(t *testing.T) {
+	s := begin(t)
+	for i := range 300 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"disputed":%v`, i, i%100 == 99).succeeds()
+	}
+	orders, pages, found := s.ready(openOrders()), 0, 0
+	for cursor := []byte(nil); pages == 0 || len(cursor) > 0; pages++ {
+		scan := &api.ScanRequest{Filter: disputed[0], Limit: 5, MaxChecked: 10, Cursor: cursor}
+		page := s.submit(orders.shard(), &wire.Request{Op: &wire.Request_Scan{Scan: scan}}).succeeds().reply.GetScan()
+		cursor, found = page.Cursor, found+len(page.Records)
+	}
+	s.expect(pages >= 20 && found == 3, "a scan found %d rows in %d pages", found, pages)
 }

@@ -84,17 +84,15 @@ class TableCalls(BatchCalls):
 
         If there is nothing new it waits for at most so many seconds, and for less than the client's timeout.
         """
-        reply = yield from self._client._read(
-            "POST",
-            self._path + "/changes",
-            cursor=cursor,
-            start=start,
-            segment=segment,
-            segments=segments,
-            limit=limit,
-            wait_ms=int(wait * 1000),
-            consumer=consumer,
-        )
+        options = {"start": start, "segment": segment, "segments": segments, "limit": limit, "consumer": consumer}
+        return (yield from self._page_of_changes(Backoff(self._client.timeout), cursor, wait, options))
+
+    def _page_of_changes(
+        self, clock: Backoff, cursor: str | None, wait: float, options: Mapping[str, Any]
+    ) -> Steps[Changes]:
+        body = {"start": "oldest", **options, "cursor": cursor, "wait_ms": int(wait * 1000)}
+        given = {name: value for name, value in body.items() if value is not None}
+        reply = yield from self._client._transport.call("POST", self._path + "/changes", given, clock)
         changes = [
             Change(c["key"], c["version"], c["record"], c["old"], c["time_us"], c.get("transaction"))
             for c in reply["changes"]
@@ -102,14 +100,12 @@ class TableCalls(BatchCalls):
         return Changes(changes, reply["cursor"], reply["more"], reply["lag_ms"], reply["in_snapshot"])
 
     def _watch(self, cursor: str | None, last: Changes | None, options: Mapping[str, Any]) -> Steps[Changes]:
-        """Returns the next page of a watch, however long an outage lasts."""
+        """Returns the next page of a watch, however long an outage lasts, or a slow link takes over it."""
+        cursor, wait = (last.cursor, _WATCH_SECONDS) if last else (cursor, 0)
         while True:
             try:
-                return (
-                    yield from self._changes(
-                        last.cursor if last else cursor, wait=_WATCH_SECONDS if last else 0, **options
-                    )
-                )
+                clock = Backoff(self._client.timeout).without_end()
+                return (yield from self._page_of_changes(clock, cursor, wait, options))
             except (Unavailable, Overloaded):
                 yield POLL
 

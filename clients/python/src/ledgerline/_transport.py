@@ -54,6 +54,11 @@ class Backoff:
             time_spent.set(0.0)
         self._pause = 0.005
 
+    def without_end(self) -> "Backoff":
+        """The timeout then only says how long a node may be silent."""
+        self._deadline = float("inf")
+        return self
+
     def left(self) -> float:
         return self._deadline - time.monotonic()
 

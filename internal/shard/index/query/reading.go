@@ -47,7 +47,7 @@ func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
 		trusted = trusted && !needsRecord
 		// A trusted row in reserve for each one in doubt usually saves a second reading.
 		enough := want <= 0 && (!trusted || -want >= len(sc.pending))
-		spent := sc.checked+len(sc.pending) >= s.options.MaxChecked || skipped >= maxSkipped
+		spent := sc.checked+len(sc.pending) >= sc.maxChecked() || skipped >= maxSkipped
 		if enough || spent || size >= fieldBytes || keyBytes >= sharedRoundBytes {
 			sc.readTo = last
 			return false

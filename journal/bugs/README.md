@@ -452,6 +452,10 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [A watch hardly advanced on a slow link](bug-watch-never-catches-up-on-a-slow-link.md)
+- [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
+- [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)
+- [A restored table lacked settings, in silence](bug-settings-lost-by-a-restore.md)
 - [DynamoDB's conditions took an absent attribute for null](bug-dynamodb-takes-absent-for-null.md)
 - [A retry across the rise of the format denied its write](bug-retry-has-another-form.md)
 - [A load balancer's copy of `DeleteItem` took a later item](bug-resent-delete-takes-a-later-item.md)
@@ -463,3 +467,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
+- [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)

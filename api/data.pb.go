@@ -285,6 +285,8 @@ type Error struct {
 	Version LSN    `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// Something is left out for its size: the record, if there is a version without one, or else some of `others`.
 	Cut bool `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
+	// With CONDITION_FAILED, for a single write with if_absent: a token that covers the write of the record which is there.
+	Token string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
@@ -403,6 +405,13 @@ func (x *Error) GetCut() bool {
 		return x.Cut
 	}
 	return false
+}
+
+func (x *Error) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *Error) GetClusterTimeMs() int64 {
@@ -2837,7 +2846,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xc9\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xdf\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2851,7 +2860,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06record\x18\t \x01(\fR\x06record\x12!\n" +
 	"\aversion\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x10\n" +
-	"\x03cut\x18\v \x01(\bR\x03cut\x12&\n" +
+	"\x03cut\x18\v \x01(\bR\x03cut\x12\x14\n" +
+	"\x05token\x18\f \x01(\tR\x05token\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
 	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
 	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\x12\x15\n" +

@@ -35,6 +35,7 @@ func (m *Error) CloneVT() *Error {
 	r.Reason = m.Reason
 	r.Version = m.Version
 	r.Cut = m.Cut
+	r.Token = m.Token
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.Index = m.Index
 	if rhs := m.LagMs; rhs != nil {
@@ -956,6 +957,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Cut != that.Cut {
+		return false
+	}
+	if this.Token != that.Token {
 		return false
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
@@ -2271,6 +2275,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.Token) > 0 {
+		i -= len(m.Token)
+		copy(dAtA[i:], m.Token)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Token)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Cut {
 		i--
@@ -4749,6 +4760,10 @@ func (m *Error) SizeVT() (n int) {
 	if m.Cut {
 		n += 2
 	}
+	l = len(m.Token)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
@@ -5940,6 +5955,42 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cut = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Token = stringValue
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)

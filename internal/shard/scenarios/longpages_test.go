@@ -12,8 +12,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/index/query"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
-	"github.com/ledgerline/ledgerline/record"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 var disputed = []*api.Condition{{Field: "disputed", Value: record.Bool(true)}}

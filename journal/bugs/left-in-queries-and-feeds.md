@@ -13,6 +13,9 @@ when the token is later than the cursor would end the plainest use of a session:
 **An undecided transaction holds its records.** A shard that has prepared cannot tell a home that has committed and answered
 from one that never will. Either version of the record could so be a wrong answer, and it must wait.
 
+**A unique index without its majority cannot be dropped.** Its shard may be cut off and still deny lookups, so the table must go on
+claiming values there. [Each miss would need a lease or a round trip](../features/dropping.md#why-a-drop-cannot-end-during-the-partition).
+
 **A merge that waits for one parent holds the others' writes.** [A fix is known](../cluster/resharding-tables.md#what-is-left).
 It changes who decides a cutover, and would need its own model.
 

@@ -1,0 +1,22 @@
+# Leads on shards, indexes and feeds
+
+| Lead | Verdict | Evidence |
+|---|---|---|
+| `Testify` is silent after a fence or a `Reconciled` | [Fixed](../bugs/bug-updates-before-a-power-cut-stop-sign-ups.md) | Its tests |
+| A list of duplicates has a record twice | [Fixed](../bugs/bug-duplicate-lists-a-holder-twice.md) | Its test |
+| `Watch` after the cluster was replaced | [Fixed](../bugs/bug-watch-waits-for-a-replaced-cluster.md) | Its test |
+| `expireIdempotencyRecords` under short terms | [Fixed](../bugs/bug-results-never-expire-under-short-terms.md) | Its test |
+| `sendGroup` on a slow link | [Fixed](../bugs/bug-import-fails-over-five-megabits.md) | Its tests |
+| `NoteVisible` misses other shards' moving rows | Fixed already: a page comes from one reading | `TestASecondReadingFindsARowThatHasMovedIntoTheFirstOnesRange` |
+| `repeatPart` trusts an xxhash | Fixed already: it compares a digest too | `TestAWriteThatCollidesWithAnotherIsNotTakenForItsRetry` |
+| `recentWrite` trusts an xxhash | Not real: a collision only causes a needless read | By reading only |
+| `maxEndedTimelines` | Left. A cursor is refused if its merging shards have had over 4,096 leaders since. There is no gap. | By reading only |
+| `tickCutovers` calls an index lost while it is dropped | Harmless: the catalog heeds that only of a build that is to go on | By reading only |
+| A snapshot outlasts `keep_s` on a written table | It is refused, and has no gap | `TestASnapshotThatOutlastsItsChangesIsRefused` |
+| `pullTimeout` | Fixed already | `TestASplitEndsThoughEachPullTakesSeconds` |
+| `Evaluate` has 100 budgets | Fixed already | `TestACostlyTransactionLetsOthersHaveTheirTurn` |
+| `appendElements` and `AppendEntries` are costly | Bounded | Timed once: 0.9 ms for 256 elements with 900 bytes to sort by, and 2 to 4 ms for 64 nested paths among 30,000 fields |
+| `claim` deadlocks in transactions | Fixed already: their claims give way too | By reading only |
+| `round` reserves memory beyond its bound | Fixed already: a round has at most `maxChecks` rows, and `roundBytes` | By reading only |
+| The brake on a split's writes | It ends within 20 s. A give-up during it would make the LSNs jump, and refuse all writes until then. | `TestAParentSlowsItsWritesForAChildThatCannotKeepUp`; the give-up by reading only |
+| The memory of index queues | Fixed already | `TestTheQueuesOfANodesIndexShardsFitItsMemory` |

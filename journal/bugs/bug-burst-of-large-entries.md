@@ -38,5 +38,5 @@ A large write may wait for a second, with its claims, before it is `overloaded`.
 
 Each base shard lets one write through, since none knows what the others send. So an index shard must take one entry from each of its sources in about a second: 3 MB for eight shards and the largest records.
 To do better, the index shard would have to hand out the turns. A write for several indexes would then hold a turn at one while it waited at another, and each would cost a round trip. A trial did so for entries of 64 KiB or more, and asked only a write's first index shard. That gave one turn at first, and more while turns ended within 0.4 s.
-The lag still reached 2.3 s, and we did not find out why. A second large write also had to wait where it now succeeds at once, which broke two scenarios. So the trial was dropped.
+The lag fell from over 5 s to 2.3 s, and we did not find out why it fell no further. A second large write also had to wait where it now succeeds at once, which broke two scenarios. So the trial was dropped.
 `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` is the expected failure.

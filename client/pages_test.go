@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
@@ -238,5 +239,41 @@ func TestAWatchGivesSlowAnswersMoreTime(t *testing.T) {
 	for _, err := range c.Table("t").Watch(ctx, Watch{}) {
 		wantError(t, err, nil)
 		break
+	}
+}
+
+func TestMoreDuplicatesThanOneCallHasTimeToConfirmAreListed(t *testing.T) {
+	t.Parallel()
+	const distance = 10 * time.Millisecond
+	const pairs = int64(scanTimeout/distance) + 1
+	f := newFake(t)
+	table := f.catalog.Tables[0]
+	table.Indexes[1].Definition.Partition = []string{"pair"}
+	recordOf := func(id int64) record.Doc { return key(id).With("pair", record.Int(id/2)) }
+	index := schema.NewIndex(table, table.Indexes[1].Definition)
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		reply := &api.NativeReply{Scan: &api.ScanReply{}, TransactGet: &api.TransactGetReply{}}
+		for _, get := range req.TransactGet.GetGets() {
+			v, _ := record.Doc(get.Key).Get("id")
+			id, _ := v.Int()
+			reply.TransactGet.Results = append(reply.TransactGet.Results, &api.GetResult{Reply: &api.GetReply{Record: recordOf(id)}})
+		}
+		for id := int64(0); req.Scan != nil && id < 2*pairs; id++ {
+			if entry, _ := index.KeyOf(recordOf(id)); slices.Compare(entry, req.Scan.Cursor) > 0 {
+				reply.Scan.Keys = append(reply.Scan.Keys, entry)
+			}
+		}
+		return reply
+	}
+	c, listed := f.dial(patient), 0
+	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
+		page, err := c.Scan(within(t, scanTimeout), &api.ScanRequest{Table: "t", Index: "x", Duplicates: true, Limit: 1000, Cursor: cursor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cursor, listed = page.Cursor, listed+len(page.Duplicates)
+	}
+	if listed != int(pairs) {
+		t.Errorf("%d of %d values were listed", listed, pairs)
 	}
 }

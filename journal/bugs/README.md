@@ -468,3 +468,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
+- [Duplicates were never listed between distant nodes](bug-duplicates-between-distant-nodes.md)
+- [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
+- [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
+- [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)

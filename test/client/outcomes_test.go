@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // told is what a caller learns of a transaction. Each of its parts asks for its record, whether it is made or refused.
@@ -147,6 +148,7 @@ func TestEveryProtocolTellsWhatBecameOfLargeWrites(t *testing.T) {
 	t.Run("transactions", r.largeTransactions)
 	t.Run("replies at gRPC's limit", r.repliesAtTheLimit)
 	t.Run("DynamoDB's protocol", r.largeStatements)
+	t.Run("a feed by gRPC", r.largeChanges)
 }
 
 func (r *rig) largeTransactions(t *testing.T) {
@@ -229,4 +231,27 @@ func (r *rig) largeStatements(t *testing.T) {
 			t.Errorf("%s of %s returned %d of %d items: %.200s", c.operation, c.statement, got, items, reply)
 		}
 	}
+}
+
+func (r *rig) largeChanges(t *testing.T) {
+	const records = 6
+	table := r.client.Table("fed")
+	r.check(table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	for id := range records {
+		r.await("a put is taken", func() bool {
+			_, err := table.Put(t.Context(), client.Fields{"id": id, "text": strings.Repeat("x", 380_000)})
+			return err == nil
+		})
+	}
+	r.check(table.KeepChanges(t.Context(), client.Retention{Age: time.Hour}))
+	r.await("the transaction is made", func() bool {
+		return r.byGo(t, listOf(records, `{"table": "fed", "update": {"key": {"id": %d}, "set": {"n": 1}}}`)).code == ""
+	})
+	conn, err := grpc.NewClient(r.cluster.Addresses()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.check(err)
+	defer conn.Close()
+	for page := (&api.ChangesReply{}); err == nil && len(page.Changes) == 0; {
+		page, err = api.NewRecordsClient(conn).Changes(t.Context(), &api.ChangesRequest{Table: "fed", Cursor: page.Cursor})
+	}
+	xfail.Known(t, "a feed by gRPC stops at a transaction of over 4 MiB", err)
 }

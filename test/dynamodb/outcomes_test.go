@@ -1,6 +1,8 @@
 package dynamodb_test
 
 import (
+	"net/http"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
@@ -92,4 +95,17 @@ func (r *rig) guessedToken(t *testing.T) {
 		wantCode(t, err, "IdempotentParameterMismatchException")
 	}
 	xfail.Known(t, "a key that writes elsewhere can use up a token that it guesses", err)
+}
+
+func (r *rig) lateStream(t *testing.T) {
+	create, first := plainTable("streamed"), &heldBack{rig: r}
+	must(r.CreateTable(t.Context(), create))
+	must(exec.CommandContext(t.Context(), localtest.Binary(t), "table", "changes", "streamed", "--addr", r.Addresses()[0], "--certs", r.CertsDir(), "--timeout", "1m").Output())
+	on := &types.StreamSpecification{StreamEnabled: new(true), StreamViewType: types.StreamViewTypeNewImage}
+	must(r.UpdateTable(t.Context(), &dynamodb.UpdateTableInput{TableName: create.TableName, StreamSpecification: on}, first.hold))
+	must(r.UpdateTable(t.Context(), &dynamodb.UpdateTableInput{TableName: create.TableName, StreamSpecification: &types.StreamSpecification{StreamEnabled: new(false)}}))
+	first.deliver(t, http.StatusOK)
+	if must(r.DescribeTable(t.Context(), &dynamodb.DescribeTableInput{TableName: create.TableName})).Table.StreamSpecification != nil {
+		t.Error("the late try has enabled the stream again")
+	}
 }

@@ -126,6 +126,7 @@ func TestTheGoSDK(t *testing.T) {
 	t.Run("a late try of DeleteTable", r.lateDelete)
 	t.Run("late tries for a table that is gone", r.lateForNoTable)
 	t.Run("a late write to a table that is made again", r.lateWrite)
+	t.Run("a late try to enable a stream", r.lateStream)
 	t.Run("a revoked key", r.revokedKey)
 	t.Run("tokens and lag", r.tokens)
 	t.Run("increments while nodes fail", r.incrementsThroughFaults)

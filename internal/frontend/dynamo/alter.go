@@ -63,7 +63,9 @@ func (c *call) alter(req *api.AlterRequest) error {
 			req.IfTableVersion = c.subject.GetVersion()
 		}
 	}
-	c.identifyChange(req)
+	if !req.Stamped {
+		c.identifyChange(req)
+	}
 	err := c.sendChange(req)
 	c.changed = c.changed || err == nil
 	return err
@@ -81,7 +83,20 @@ func (c *call) switchStream(t table, changes []*api.AlterRequest) error {
 		if labelled(now.Labels).get(streamLabel) != label || (now.Changes != nil) != hasFeed {
 			return except("ResourceInUseException", "Attempt to change a resource which is still in use: The stream of table %s is being changed", t.Name)
 		}
-		switch err := c.alter(changes[0].CloneVT()); {
+		change := changes[0].CloneVT()
+		names := len(change.GetSetLabels().GetSet()) > 0
+		if names && !version.Lacks(c.backend.Format(), version.Format5) {
+			c.identifyAs(change, namingOfStream)
+		}
+		switch err := c.alter(change); {
+		case names && asError(err).GetReason() == api.Error_ID_REUSED:
+			// Another try has named the stream. Unless that name has gone since, this one may still give it its feed.
+			if now, err = c.freshTable(t.Name, false); err != nil {
+				return err
+			}
+			if label = labelled(now.Labels).get(streamLabel); label == "" {
+				return nil
+			}
 		case asError(err).GetReason() == api.Error_TABLE_CHANGED:
 			continue
 		case err != nil:
@@ -112,10 +127,19 @@ func (c *call) forgo(req *api.AlterRequest, refusal error) error {
 
 // identifyChange gives a change an id that it has in every try of its call, if the caller has anything by which to tell those.
 func (c *call) identifyChange(req *api.AlterRequest) {
+	_, err := uuid.Parse(c.request.Header.Get(invocationHeader))
+	req.Stamped = err == nil // The fingerprint covers this.
+	c.identifyAs(req, schema.AlterFingerprint(req))
+}
+
+// namingOfStream stands for the change that names a new stream. Each try draws another name, and only one may count.
+const namingOfStream = 1
+
+func (c *call) identifyAs(req *api.AlterRequest, change uint64) {
 	if invocation, err := uuid.Parse(c.request.Header.Get(invocationHeader)); err == nil {
 		req.Stamped = true
 		// A call may make several changes, so the id also says which this is.
-		req.RequestId = schema.Hash(binary.BigEndian.AppendUint64(invocation[:], schema.AlterFingerprint(req)))
+		req.RequestId = schema.Hash(binary.BigEndian.AppendUint64(invocation[:], change))
 	}
 }
 

@@ -39,7 +39,8 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 	h, began := &search{scan: s, decided: s.at.after, keysLeft: s.rows, bytesLeft: s.bytes}, s.at.after
 	s.rows, s.bytes = schema.MaxLimit, schema.MaxPageBytes
 	for !h.filled() && !s.page.StoppedEarly {
-		switch ended, err := h.readOn(b.context()); {
+		ended, err := h.readOn(b.context(), b.searchedEnough)
+		switch b.advanced = !bytes.Equal(h.decided, began); {
 		case errors.Is(err, errResharded):
 			s.parts = nil
 		case err != nil && !b.mayStopEarly():
@@ -49,7 +50,6 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 		case ended:
 			return s.page, nil
 		default:
-			b.advanced = !bytes.Equal(h.decided, began)
 			// The rest of a value that has been listed in part belongs to another page, since its rows may move meanwhile.
 			s.page.StoppedEarly = b.advanced && !h.filled() && (b.searchedEnough() || !s.order.EndsValue(h.decided))
 		}
@@ -62,7 +62,8 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 func (h *search) filled() bool { return h.keysLeft <= 0 || h.bytesLeft <= 0 }
 
 // readOn lists the shared values of one reading, and reports whether they were the last.
-func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
+// To confirm them takes many round trips, so it may end after some, once that is enough.
+func (h *search) readOn(ctx context.Context, enough func() bool) (ended bool, _ error) {
 	if h.parts == nil {
 		if err := h.divide(ctx); err != nil {
 			return false, err
@@ -90,6 +91,10 @@ func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
 			if v.shared && !h.list(v, unfinished) {
 				return false, nil
 			}
+		}
+		if last := some[len(some)-1]; last != doubtful[len(doubtful)-1] && enough() {
+			h.decided = schema.EndOfValue(last.value)
+			return false, nil
 		}
 	}
 	switch h.at.after, h.lone = horizon, (holders{}); {

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAnAnswerFromBeforeAPauseDoesNotShowThatANodeIsInTouch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{}
+		if n.noteAnswer(true); !n.isInTouch() {
+			t.Error("it is out of touch just after an answer")
+		}
+		if time.Sleep(maxAnswerAge); n.isInTouch() {
+			t.Error("it is in touch after a pause")
+		}
+	})
+}

@@ -1,0 +1,12 @@
+# A paused node denied a new API key
+
+**Who found it.** The test of the clients and protocols.
+
+**How it showed.** Calls that waited at a paused node got `unauthenticated` when it woke.
+
+**Cause.** Its last heartbeat, from before the pause, still passed for being in touch.
+
+**Fix.** An answer counts for three seconds, and a key's creation waits longer than that for a silent node. If an old answer is
+read just on waking, calls can still be denied until the next heartbeat.
+
+**Test.** `TestAnAnswerFromBeforeAPauseDoesNotShowThatANodeIsInTouch`, which failed without the bound.

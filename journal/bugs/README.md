@@ -452,6 +452,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
+- [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
+- [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)
 - [A watch hardly advanced on a slow link](bug-watch-never-catches-up-on-a-slow-link.md)
 - [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
 - [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)

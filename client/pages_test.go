@@ -252,6 +252,7 @@ func TestMoreDuplicatesThanOneCallHasTimeToConfirmAreListed(t *testing.T) {
 	recordOf := func(id int64) record.Doc { return key(id).With("pair", record.Int(id/2)) }
 	index := schema.NewIndex(table, table.Indexes[1].Definition)
 	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		time.Sleep(distance)
 		reply := &api.NativeReply{Scan: &api.ScanReply{}, TransactGet: &api.TransactGetReply{}}
 		for _, get := range req.TransactGet.GetGets() {
 			v, _ := record.Doc(get.Key).Get("id")

@@ -1,11 +1,9 @@
 package rejoin
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -92,11 +90,9 @@ func TestADroppedVoterDoesNotWaitForALearnerThatIsDown(t *testing.T) {
 	for _, v := range voters[1:] {
 		s.answered(&wire.RejoinAnswer{From: v.Replica, Vector: s.Vector(), Current: true, Group: f.Group}, f)
 	}
-	var waits error
 	if awaited := s.waitingFor(f); len(awaited) > 0 {
-		waits = fmt.Errorf("it waits for %v", awaited)
+		t.Errorf("it waits for %v", awaited)
 	}
-	xfail.Known(t, "a dropped voter that has rebooted waits for a learner", waits)
 }
 
 // The node has been drained twice, so the plan has only the removal of its second replica. The abandoned group may have

@@ -95,9 +95,11 @@ type ChangesRequest struct {
 	// Unless 0, the changes end at this commit time. A shard that has yet to reach it may still get earlier ones.
 	UntilUs int64 `protobuf:"varint,10,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	// For streams, and with a cursor: up to 1,000 commit times that it has reached. The page waits for every shard.
-	PastsAtUs     []int64 `protobuf:"varint,11,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PastsAtUs []int64 `protobuf:"varint,11,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
+	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
+	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangesRequest) Reset() {
@@ -205,6 +207,13 @@ func (x *ChangesRequest) GetPastsAtUs() []int64 {
 		return x.PastsAtUs
 	}
 	return nil
+}
+
+func (x *ChangesRequest) GetIgnoresUnchanged() bool {
+	if x != nil {
+		return x.IgnoresUnchanged
+	}
+	return false
 }
 
 // BackupRead also reads the changes that are kept only for backups. They come without `old`, and without `key` unless they are deletes.
@@ -668,9 +677,11 @@ type ShardChangesRequest struct {
 	UntilUs int64 `protobuf:"varint,6,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	Backup  bool  `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
 	// As in ChangesRequest.
-	PastsAtUs     []int64 `protobuf:"varint,8,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PastsAtUs []int64 `protobuf:"varint,8,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
+	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
+	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardChangesRequest) Reset() {
@@ -757,6 +768,13 @@ func (x *ShardChangesRequest) GetPastsAtUs() []int64 {
 		return x.PastsAtUs
 	}
 	return nil
+}
+
+func (x *ShardChangesRequest) GetIgnoresUnchanged() bool {
+	if x != nil {
+		return x.IgnoresUnchanged
+	}
+	return false
 }
 
 type ShardChangesReply struct {
@@ -994,7 +1012,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x94\x03\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xc1\x03\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -1007,7 +1025,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06backup\x18\t \x01(\v2\x19.ledgerline.v1.BackupReadR\x06backup\x12\x19\n" +
 	"\buntil_us\x18\n" +
 	" \x01(\x03R\auntilUs\x12\x1e\n" +
-	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\"*\n" +
+	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\x12+\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"*\n" +
 	"\x05Start\x12\n" +
 	"\n" +
 	"\x06OLDEST\x10\x00\x12\a\n" +
@@ -1048,7 +1067,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"skipped_us\x18\x06 \x01(\x03R\tskippedUs\"G\n" +
 	"\x10SnapshotPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xa0\x02\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xcd\x02\n" +
 	"\x13ShardChangesRequest\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x04from\x129\n" +
 	"\x05start\x18\x02 \x01(\x0e2#.ledgerline.v1.ChangesRequest.StartR\x05start\x12\x14\n" +
@@ -1057,7 +1076,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
 	"\x06backup\x18\a \x01(\bR\x06backup\x12\x1e\n" +
-	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\"\x86\x02\n" +
+	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12+\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x86\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +

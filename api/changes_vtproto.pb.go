@@ -36,6 +36,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.Consumer = m.Consumer
 	r.Backup = m.Backup.CloneVT()
 	r.UntilUs = m.UntilUs
+	r.IgnoresUnchanged = m.IgnoresUnchanged
 	if rhs := m.PastsAtUs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -212,6 +213,7 @@ func (m *ShardChangesRequest) CloneVT() *ShardChangesRequest {
 	r.WaitMs = m.WaitMs
 	r.UntilUs = m.UntilUs
 	r.Backup = m.Backup
+	r.IgnoresUnchanged = m.IgnoresUnchanged
 	if rhs := m.PastsAtUs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -352,6 +354,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IgnoresUnchanged != that.IgnoresUnchanged {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -593,6 +598,9 @@ func (this *ShardChangesRequest) EqualVT(that *ShardChangesRequest) bool {
 			return false
 		}
 	}
+	if this.IgnoresUnchanged != that.IgnoresUnchanged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -748,6 +756,18 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresUnchanged {
+		i--
+		if m.IgnoresUnchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.PastsAtUs) > 0 {
 		var pksize2 int
@@ -1252,6 +1272,18 @@ func (m *ShardChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresUnchanged {
+		i--
+		if m.IgnoresUnchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.PastsAtUs) > 0 {
 		var pksize2 int
 		for _, num := range m.PastsAtUs {
@@ -1582,6 +1614,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IgnoresUnchanged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1773,6 +1808,9 @@ func (m *ShardChangesRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IgnoresUnchanged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2227,6 +2265,26 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastsAtUs", wireType)
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresUnchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresUnchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3459,6 +3517,26 @@ func (m *ShardChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastsAtUs", wireType)
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresUnchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresUnchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

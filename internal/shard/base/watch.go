@@ -123,13 +123,23 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 		return absent
 	case absent != nil:
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "this cursor's feed has been switched off: %s", absent.Message)
-	case from.TimeUs < captured.FloorOf(l.state.Captured, changefeed.Span(from)):
+	case from.TimeUs < l.floorFor(ask):
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "table %q no longer has all the changes after this cursor; begin again with a snapshot, and keep changes for longer or read them sooner", l.table.Name)
 	case !l.goesOnFrom(from, ask.Backup):
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "since this cursor, the feed of table %q has been switched off, or "+
 			"shard %d has lost changes with the disks that had them; begin again with a snapshot", l.table.Name, l.id)
 	}
 	return changefeed.CheckPasts(ask.PastsAtUs)
+}
+
+// floorFor returns the time after which the shard has all the changes that a reader wants.
+func (m *machine) floorFor(ask *api.ShardChangesRequest) int64 {
+	span := changefeed.Span(ask.From)
+	floorUs := captured.FloorOf(m.state.Captured, span)
+	if ask.IgnoresUnchanged {
+		return min(floorUs, m.trimmed(span).TimeUs)
+	}
+	return floorUs
 }
 
 func (ws *watchers) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {

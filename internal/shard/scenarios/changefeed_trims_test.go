@@ -160,3 +160,20 @@ func TestASnapshotThatOutlastsItsChangesIsRefused(t *testing.T) {
 	s.Run(2 * time.Minute)
 	c.next().gets(api.Error_CURSOR_EXPIRED)
 }
+
+func TestAnIteratorOutlastsOnlyTheWritesThatChangedNothing(t *testing.T) {
+	s := begin(t)
+	s.retain(&api.ChangeRetention{KeepS: 3})
+	held := must(s.stream().Latest(t.Context()))
+	s.churn("ann", 1)
+	held = must(s.stream().Resume(t.Context(), s.readStream(held, 1)[0].Sequence, false))
+	for range 20 {
+		s.churn("ann", 1)
+	}
+	s.put("ann", `"n":7`).succeeds()
+	s.Run(time.Second)
+	s.readStream(held, 1)
+	s.Run(20 * time.Second)
+	_, _, err := s.stream().Read(t.Context(), held, 100)
+	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "an iterator that has missed a record got %v", err)
+}

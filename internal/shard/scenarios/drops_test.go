@@ -40,3 +40,17 @@ func TestABaseShardConfirmsNoHitInARetiringIndex(t *testing.T) {
 	s.Run(time.Second)
 	emails.lookUp("a@x").gets(api.Error_UNAVAILABLE)
 }
+
+// The catalog keeps no parent for an index that is being dropped, so that may find itself lost. It is not rebuilt, and
+// a write needs only to be tried again.
+func TestADroppedIndexThatIsLostHasWritesTriedAgain(t *testing.T) {
+	s, x := annSignedUp(t)
+	restore := s.home("ann").BackUp()
+	s.signUp("ann", "b@x").succeeds()
+	s.Run(time.Second)
+	restore()
+	x.expectLost(true)
+	x.becomes(api.Index_RETIRING)
+	s.Run(time.Second)
+	s.signUp("bob", "c@x").gets(api.Error_UNAVAILABLE)
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
@@ -63,4 +64,20 @@ func TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn(t *testing.T) {
 	x.becomes(api.Index_RETIRING)
 	s.Run(time.Minute)
 	xfail.Known(t, "a unique index without its majority cannot be dropped", s.signUp("bob", "b@x").failsWithin(timeout))
+}
+
+// One child keeps the parent's last writes. The other is filled again, by a parent that has lost them.
+func TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild(t *testing.T) {
+	s := begin(t)
+	x, parent := s.ready(openOrders()), s.home("ann")
+	r := s.split("ann").catchesUp()
+	restoreParent, restoreSibling := parent.BackUp(), s.Shard(r.Children[1-topology.Locate(r.Children, s.hash("ann"))].Shard).BackUp()
+	kept := s.open("ann", 1).token()
+	r.cutsOver().Run(time.Second)
+	restoreParent()
+	restoreSibling()
+	s.Run(5 * time.Second)
+	x = x.rebuild().finish()
+	x.list().shows("ann")
+	xfail.Known(t, "a restore across a split refuses the token of a kept write", x.list(kept).failsWithin(timeout))
 }

@@ -29,8 +29,8 @@ func (s Shard) Read(ctx context.Context, from Place, limit int) ([]Record, Place
 // read takes a time that every shard has reached, or 0. With a time, it reads all the changes up to that, and no others.
 func (s Shard) read(ctx context.Context, from Place, limit int, throughUs int64) ([]Record, Place, error) {
 	pg := page{table: s.Table, after: from.After, limit: limit}
-	ask := &api.ChangesRequest{Table: s.Table.Name, Cursor: from.Cursor, Limit: uint32(max(limit, minRows))}
-	ask.UntilUs = throughUs
+	ask := s.requestAt(from.Cursor)
+	ask.Limit, ask.UntilUs = uint32(max(limit, minRows)), throughUs
 	for round, cutUs := 1, throughUs; ; round++ {
 		reply, err := s.Feed.Changes(ctx, ask)
 		if err == nil {

@@ -12,7 +12,9 @@ import (
 
 // pastsAt takes a cursor that has reached the times. The shards refuse that if they have been set back since.
 func (s Shard) pastsAt(ctx context.Context, cursor string, timesUs ...int64) (pasts []string, _ error) {
-	reply, err := s.Feed.Changes(ctx, &api.ChangesRequest{Table: s.Table.Name, Cursor: cursor, UntilUs: 1, PastsAtUs: timesUs})
+	ask := s.requestAt(cursor)
+	ask.UntilUs, ask.PastsAtUs = 1, timesUs
+	reply, err := s.Feed.Changes(ctx, ask)
 	if err != nil {
 		return nil, err
 	} else if len(reply.Pasts) != len(timesUs) {

@@ -58,6 +58,11 @@ func (s Shard) request(start api.ChangesRequest_Start) *api.ChangesRequest {
 	return &api.ChangesRequest{Table: s.Table.Name, Start: start, Segment: s.Segment, Segments: s.Segments}
 }
 
+// requestAt returns a read from a cursor. A stream that names pasts began at data format 5, so all nodes know the field.
+func (s Shard) requestAt(cursor string) *api.ChangesRequest {
+	return &api.ChangesRequest{Table: s.Table.Name, Cursor: cursor, IgnoresUnchanged: s.NamesPast}
+}
+
 // times returns those of a cursor's earliest and latest positions.
 func times(c changefeed.Cursor) (earliest, latest int64) {
 	earliest = math.MaxInt64
@@ -99,7 +104,7 @@ func (s Shard) floors(ctx context.Context) (changefeed.Cursor, error) {
 }
 
 func (s Shard) cut(ctx context.Context, cursor string, untilUs int64) error {
-	_, err := s.Feed.Cut(ctx, &api.ChangesRequest{Table: s.Table.Name, Cursor: cursor}, untilUs)
+	_, err := s.Feed.Cut(ctx, s.requestAt(cursor), untilUs)
 	return err
 }
 

@@ -471,3 +471,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
+- [The checker never ended after nine open appends to one list](bug-checker-tries-every-order.md)

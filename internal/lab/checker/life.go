@@ -295,6 +295,10 @@ func (l *life) must(from, to time.Duration, such func(history.Record) bool) bool
 	return !l.may(from, to, func(r history.Record) bool { return !such(r) })
 }
 
+// maxUnseen bounds the search of unseen, since n open appends to a list have n! orders. Those of the fewest writes come
+// first. To leave a record out only takes away an excuse, so it can raise a false alarm, but cannot hide a violation.
+const maxUnseen = 4096
+
 // unseen returns what expiry and the open writes, in any order, can have made of a state
 // by the time `to` and before the next state replaced it.
 func (l *life) unseen(s *state, to time.Duration) []history.Record {
@@ -304,7 +308,7 @@ func (l *life) unseen(s *state, to time.Duration) []history.Record {
 	records, known := []history.Record{s.Record}, map[string]bool{s.Record.String(): true}
 	// A write with actions may change a record again and again, so each record has a list of those that it took.
 	took := [][]int{nil}
-	for i := 0; i < len(records); i++ {
+	for i := 0; i < len(records) && len(records) < maxUnseen; i++ {
 		if gone := fmt.Sprint("expired", took[i]); l.table.due(records[i]) <= min(to, s.until) && !known[gone] {
 			known[gone] = true
 			records, took = append(records, nil), append(took, took[i])

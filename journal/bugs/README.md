@@ -476,3 +476,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
 - [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
 - [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
+- [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
+- [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
+- [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)

@@ -11,7 +11,7 @@
 | `repeatPart` trusts an xxhash | Fixed already: it compares a digest too | `TestAWriteThatCollidesWithAnotherIsNotTakenForItsRetry` |
 | `recentWrite` trusts an xxhash | Not real: a collision only causes a needless read | By reading only |
 | `maxEndedTimelines` | Left. A cursor is refused if its merging shards have had over 4,096 leaders since. There is no gap. | By reading only |
-| `tickCutovers` calls an index lost while it is dropped | Harmless: the catalog heeds that only of a build that is to go on | By reading only |
+| `tickCutovers` calls an index lost while it is dropped | [Fixed](../bugs/bug-dropped-index-is-being-rebuilt.md). We had first taken it for harmless. | Its test |
 | A snapshot outlasts `keep_s` on a written table | It is refused, and has no gap | `TestASnapshotThatOutlastsItsChangesIsRefused` |
 | `pullTimeout` | Fixed already | `TestASplitEndsThoughEachPullTakesSeconds` |
 | `Evaluate` has 100 budgets | Fixed already | `TestACostlyTransactionLetsOthersHaveTheirTurn` |

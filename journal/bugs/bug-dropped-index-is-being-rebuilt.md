@@ -1,0 +1,12 @@
+# Writes were told that a dropped index was being rebuilt
+
+**Who found it.** The check of the promises, under faults.
+
+**How it showed.** Five writes got `index_not_ready` while a unique index was being dropped and its table resharded.
+
+**Cause.** The catalog keeps no parent for an index that is being dropped. Its shards so found themselves lost, and refused the
+claims of a base shard that had yet to log the drop.
+
+**Fix.** Such a shard answers `unavailable`, so the write is tried again.
+
+**Test.** `TestADroppedIndexThatIsLostHasWritesTriedAgain`, which has the index lost by a restore.

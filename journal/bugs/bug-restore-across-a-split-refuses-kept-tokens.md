@@ -1,0 +1,14 @@
+# A restore across a split refuses the tokens of kept writes (open)
+
+**Who found it.** The check of the promises, under random restores.
+
+**How it showed.** One child kept its parent's last writes, and the other was filled again by a parent that had lost them. The
+tokens of kept writes were then `invalid`.
+
+**Cause.** An index takes only what both children agree on of their parent (`Ancestor.Common`). A token has an LSN and no key, and
+kept and lost writes alternate among those LSNs.
+
+**Fix.** None was coded. To accept those tokens would silently serve a page without a lost write. To tell them apart, a token
+would need each write's hash, and a session could no longer keep just one position for each shard.
+
+**Test.** `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` is an expected failure.

@@ -475,3 +475,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
 - [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
 - [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
+- [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)

@@ -11,3 +11,6 @@ The test of queries found it.
 **The test** is `TestAProjectionOfAListsItemKeepsTheList`.
 
 **The cost.** None.
+
+That fix also kept a number or a map that was asked for as a list, as the test of the clients found. Now only a list is kept, and
+the same test failed without that.

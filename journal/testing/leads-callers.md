@@ -11,3 +11,7 @@
 | A DynamoDB transaction that only checks gets another answer under its token. | Not real for a key that may write. | `TestTheGoSDK` |
 | A reader's check uses up a writer's `ClientRequestToken`. | Not for a key that only reads. Open for one that may write to another table: the writer is refused, and nothing is written. To mix the key into the id would have a transaction made twice if its retry came under a new key, or across the upgrade. | `TestTheGoSDK`, with an expected failure |
 | Parity's "composite GSI (gsi2)" fails in some runs. | The suite's fault: it reads an index for which it has not waited, and DynamoDB promises no more than we do. | By reading [the earlier runs](../features/dynamodb.md#outside-suites) only |
+| `project` of `a[0]` returns a number `a`. | [Fixed](../bugs/bug-projection-of-a-list-item.md). | |
+| Python misreads a field named `$bytes`. | [Fixed](../bugs/bug-python-takes-a-record-for-bytes.md). | |
+| Go's `RetryOf` is refused for an id of the last release's client. | [Fixed](../bugs/bug-retry-has-another-form.md) once the cluster is at format 5. | `TestTheTriesOfOneCallMayHaveEitherFormOfItsCondition`, and not with that client |
+| Looking back gives up when the lag is unknown or over 2 s. | Meant: the reply reports that lag, and P5 then promises no more. | By reading only |

@@ -170,6 +170,13 @@ class BlockingTest(unittest.TestCase):
         self.assertEqual(self.call(node, lambda db: db.table("t").get(KEY), timeout=6).record, KEY)
         self.assertRaises(ledgerline.Unavailable, self.call, node, lambda db: db.table("t").get(KEY), 1)
 
+    def test_only_a_map_inside_a_record_stands_for_bytes(self) -> None:
+        spelled = {"$bytes": "AP8="}
+        records = iter([spelled, {"record": spelled, "list": [spelled]}])
+        node = self.node(lambda _: {"record": next(records), "version": 1})
+        for record in spelled, {"record": b"\0\xff", "list": [b"\0\xff"]}:
+            self.assertEqual(self.call(node, lambda db: db.table("t").get(KEY)).record, record)
+
     def test_a_watch_lets_a_slow_page_take_longer_than_the_timeout(self) -> None:
         page = {"changes": [], "cursor": "next", "more": False, "lag_ms": 0, "in_snapshot": False}
         pages = iter([page])

@@ -172,7 +172,8 @@ func withLists(paths []string) []string {
 	all := slices.Clip(paths)
 	for _, path := range paths {
 		if strings.Contains(path, "[") {
-			all = append(all, expr.ParsePath(path).Dotted)
+			// A path that enters a list keeps it. No field has this name, so anything else that is there is left out.
+			all = append(all, expr.ParsePath(path).Dotted+".\xff")
 		}
 	}
 	return all

@@ -47,9 +47,11 @@ func TestAProjectionOfAListsItemKeepsTheList(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
 	token := s.put("ann", `"merchant":1,"open":true,"at":1,"lines":[{"sku":7}]`).token()
-	page := orders.query(&api.QueryRequest{Full: true, Project: []string{"lines[0].sku"}, Tokens: []string{token}}).succeeds()
+	page := orders.query(&api.QueryRequest{Full: true, Project: []string{"lines[0].sku", "at[0]"}, Tokens: []string{token}}).succeeds()
 	_, kept := record.Doc(page.reply.GetQuery().Records[0]).Get("lines")
 	s.expect(kept, "the row lacks the list")
+	_, kept = record.Doc(page.reply.GetQuery().Records[0]).Get("at")
+	s.expect(!kept, "the row has a number that was asked for as a list")
 }
 
 func TestSmallUpdatesKeepAUniqueIndexOverLongListsWithinTwoSeconds(t *testing.T) {

@@ -479,3 +479,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
 - [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)
+- [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)

@@ -471,8 +471,13 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
+- [The checker never ended after nine open appends to one list](bug-checker-tries-every-order.md)
 - [Duplicates were never listed between distant nodes](bug-duplicates-between-distant-nodes.md)
 - [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
 - [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
 - [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
 - [A dropped voter that rebooted waited for a learner](bug-dropped-voter-waits-for-a-learner.md)
+- [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
+- [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
+- [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)
+- [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)

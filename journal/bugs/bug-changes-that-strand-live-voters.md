@@ -11,3 +11,6 @@ a joint group whose two movers were dead, if its follower lagged just then. Two 
 **Fix.** Both wait for a live majority of the voters concerned.
 
 **Test.** `TestNoChangeIsProposedThatWouldStrandTheLiveVoters` failed in both cases.
+
+**A wrong first fix.** It passed over the promotion and went on to the plan's next step, which could remove a voter and count on the
+demoted one. `TestAGiveUpThatIsCalledSafeLeavesOneOfEveryMajority` caught that. The leader now proposes nothing.

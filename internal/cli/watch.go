@@ -56,20 +56,21 @@ last MiB of its output is printed again.`,
 		if req.Cursor, err = readCursor(*cursorFile); err != nil {
 			return err
 		}
+		place := watchPlace{*cursorFile, r.json}
 		var out delivery.Outlet = delivery.Plain{Writer: r.out}
 		if *command != "" {
 			out = delivery.Command{Line: *command, Stdout: r.out, Stderr: r.notes}
 		} else if *cursorFile != "" {
-			if out, err = delivery.To(r.out, lastChanges(*cursorFile)); err != nil {
+			if out, err = delivery.To(r.out, place); err != nil {
 				return err
 			}
 		}
 		if *cursorFile != "" {
-			if out, err = delivery.Resume(out, lastChanges(*cursorFile)); err != nil {
+			if out, err = delivery.Resume(out, place); err != nil {
 				return err
 			}
 		}
-		deliver := func() error { return r.deliverChanges(ctx, r.Watch(ctx, req), out, *cursorFile, *once) }
+		deliver := func() error { return r.deliverChanges(ctx, r.Watch(ctx, req), out, place, *once) }
 		if *command == "" {
 			err = unlessBlocked(ctx, deliver)
 		} else { // A command may finish its page.
@@ -87,7 +88,7 @@ last MiB of its output is printed again.`,
 
 // deliverChanges ends without an error only with once, and after a page that has no more.
 func (p printer) deliverChanges(
-	ctx context.Context, pages iter.Seq2[*api.ChangesReply, error], out delivery.Outlet, cursorFile string, once bool,
+	ctx context.Context, pages iter.Seq2[*api.ChangesReply, error], out delivery.Outlet, place watchPlace, once bool,
 ) error {
 	for page, err := range pages {
 		if err != nil {
@@ -97,7 +98,7 @@ func (p printer) deliverChanges(
 		if err != nil {
 			return err
 		}
-		if err := out.Deliver(ctx, lines, func() error { return saveCursor(cursorFile, page.Cursor) }); err != nil {
+		if err := out.Deliver(ctx, lines, func() error { return place.advance(page.Cursor) }); err != nil {
 			return err
 		}
 		if once && !page.More {
@@ -120,48 +121,6 @@ func readCursor(path string) (string, error) {
 		return "", nil
 	}
 	return strings.TrimSpace(string(text)), err
-}
-
-// lastChanges is the delivery.Memo beside the cursor file with this path.
-type lastChanges string
-
-func (c lastChanges) path() string { return string(c) + ".last" }
-
-// Load drops the lines if their cursor has been removed, which is how one begins anew.
-func (c lastChanges) Load() ([]byte, error) {
-	if cursor, err := readCursor(string(c)); err == nil && cursor == "" {
-		return nil, c.Save(nil)
-	}
-	lines, err := os.ReadFile(c.path())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return lines, err
-}
-
-func (c lastChanges) Append(lines []byte) error {
-	file, err := os.OpenFile(c.path(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(lines)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-func (c lastChanges) Save(lines []byte) error {
-	if len(lines) > 0 {
-		return replaceFile(c.path(), func(w io.Writer) error {
-			_, err := w.Write(lines)
-			return err
-		})
-	}
-	if err := os.Remove(c.path()); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	// If a power cut brought the lines back, they would be delivered after later changes of their keys.
-	return syncDirectoryOf(c.path())
 }
 
 func writeLine(w io.Writer, line string) error {

@@ -34,3 +34,13 @@ and a service's output is a socket, so that would stop programs that lose nothin
 
 `TestNoLineThatAReaderHasYetToDealWithIsLost` replaces the first test, and fails on the code before. The cost is a sync for each
 page, and up to a MiB of repeated changes after each interruption.
+
+## Three faults of the kept lines
+
+The test of the operator's tools found these.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Runs that took under a MiB each repeated the same lines for good. | Kept lines are dropped as they are repeated, but for the last, so such runs advance at about half their pace. A longer pipeline that dies twice with one line so loses it. A cursor that lagged by a MiB would have stalled likewise. | `TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll`, which failed without it |
+| They were repeated behind a cursor that somebody else had moved, or in another form. | `FILE.last-of` names their cursors and their form, at two more syncs a page. | `TestKeptLinesCountOnlyWithTheirCursorAndForm`, which is of a new type, and was not run on the old code |
+| An interrupted run kept its last newline back, and the next went on in that line. | The line is ended, and lines are written in pieces that a pipe takes whole. One of over 4 KiB can still be cut in a full pipe, and comes again. | `TestAnInterruptedRunEndsItsLine`, which failed without it |

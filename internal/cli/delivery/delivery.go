@@ -12,6 +12,7 @@
 package delivery
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -51,7 +52,7 @@ type Plain struct{ io.Writer }
 
 // Deliver implements Outlet.
 func (p Plain) Deliver(_ context.Context, page []byte, safe func() error) error {
-	if _, err := p.Write(page); err != nil {
+	if err := writeLines(p, page); err != nil {
 		return err
 	}
 	return safe()
@@ -59,6 +60,29 @@ func (p Plain) Deliver(_ context.Context, page []byte, safe func() error) error 
 
 // Finish implements Outlet.
 func (Plain) Finish(context.Context) error { return nil }
+
+// writeLines writes whole lines in pieces that a pipe takes at once or not at all. So a run that ends while it waits for
+// room leaves no line in part, unless that is longer than a piece.
+func writeLines(w io.Writer, text []byte) (err error) {
+	const atomicBytes = 4096
+	for len(text) > 0 && err == nil {
+		piece := firstLines(text, atomicBytes)
+		_, err = w.Write(piece)
+		text = text[len(piece):]
+	}
+	return err
+}
+
+// firstLines returns as many lines as fit some size, and at least one.
+func firstLines(text []byte, size int) []byte {
+	end := max(bytes.LastIndexByte(text[:min(size, len(text))], '\n'), bytes.IndexByte(text, '\n'))
+	if end < 0 {
+		return text
+	}
+	return text[:end+1]
+}
+
+func lastLine(lines []byte) []byte { return lines[bytes.LastIndexByte(lines[:len(lines)-1], '\n')+1:] }
 
 type syncer interface {
 	io.Writer

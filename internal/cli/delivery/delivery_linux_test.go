@@ -3,6 +3,7 @@ package delivery
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -111,7 +113,7 @@ func TestLinesThatMayNotHaveBeenDealtWithAreDeliveredAgain(t *testing.T) {
 	for i, run := range []struct {
 		page, want string
 		finishes   bool
-	}{{"a\nb\n", "a\nb\n", false}, {"", "a\nb\n", false}, {"c\n", "a\nb\nc\n", false}, {"", "a\nb\nc\n", true}, {"", "", true}} {
+	}{{"a\nb\n", "a\nb\n", false}, {"", "a\nb\n", false}, {"c\n", "b\nc\n", false}, {"", "b\nc\n", true}, {"", "", true}} {
 		if got := runInto(t, &kept, run.finishes, run.page, ""); got != run.want {
 			t.Fatalf("run %d delivered %q", i, got)
 		}
@@ -184,5 +186,46 @@ func TestAPageIsSafeOnlyIfItsCommandSucceeds(t *testing.T) {
 		if safe != want || (err == nil) != want {
 			t.Errorf("page %q: safe is %v, with %v", page, safe, err)
 		}
+	}
+}
+
+func TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll(t *testing.T) {
+	const count, eachRun = 20_000, 8000
+	var kept memo
+	for i := range count {
+		kept = fmt.Appendln(kept, i)
+	}
+	dealtWith := map[string]bool{}
+	for range 4 {
+		r, w := connected(t, false)
+		var run sync.WaitGroup
+		run.Go(func() {
+			defer w.Close()
+			out, _ := To(w, &kept)
+			out, _ = Resume(out, &kept)
+			_ = out.Deliver(t.Context(), nil, func() error { return nil })
+		})
+		lines := bufio.NewScanner(r)
+		for n := 0; lines.Scan() && n < eachRun; n++ {
+			dealtWith[lines.Text()] = true
+		}
+		r.Close()
+		run.Wait()
+	}
+	if len(dealtWith) != count {
+		t.Errorf("the reader has had %d of %d lines", len(dealtWith), count)
+	}
+}
+
+func TestAnInterruptedRunEndsItsLine(t *testing.T) {
+	r, w := connected(t, false)
+	defer r.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	out, _ := To(w, new(memo))
+	err := out.Deliver(ctx, []byte("a\n"), nil)
+	w.Close()
+	if text, _ := io.ReadAll(r); string(text) != "a\n" || err == nil {
+		t.Errorf("the pipe has %q, with %v", text, err)
 	}
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -28,12 +29,9 @@ func (p *pipe) Deliver(ctx context.Context, page []byte, safe func() error) erro
 		}
 		return safe()
 	}
-	for _, part := range [][]byte{page[:len(page)-1], page[len(page)-1:]} {
-		if err := p.hand(ctx, part); err != nil {
-			return err
-		}
+	if err := p.give(ctx, page); err != nil {
+		return err
 	}
-	p.takenAt = time.Now()
 	if err := p.tail.add(page); err != nil {
 		return err
 	}
@@ -50,9 +48,20 @@ func (p *pipe) Finish(ctx context.Context) error {
 	return p.tail.memo.Save(nil)
 }
 
+// give returns once the reader has come back for the end of some lines. If it is interrupted, it still ends the line that
+// it has begun, since the next run may write to the same pipe.
+func (p *pipe) give(ctx context.Context, lines []byte) error {
+	err := p.hand(ctx, lines[:len(lines)-1])
+	if err == nil || ctx.Err() != nil {
+		err = cmp.Or(err, p.hand(ctx, []byte{'\n'}))
+	}
+	p.takenAt = time.Now()
+	return err
+}
+
 // hand returns once the reader has read some text.
 func (p *pipe) hand(ctx context.Context, text []byte) error {
-	_, err := p.file.Write(text)
+	err := writeLines(p.file, text)
 	for wait := minPoll; err == nil; wait = min(2*wait, maxPoll) {
 		if left, err := p.unread(); err != nil || left == 0 {
 			return err

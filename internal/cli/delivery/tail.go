@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 )
@@ -58,19 +59,29 @@ type resumed struct {
 	kept []byte
 }
 
+// repeatBytes is how much of the kept lines is delivered in one step.
+const repeatBytes = 32 << 10
+
+// Deliver drops the kept lines as it goes. Otherwise runs that are too short for all of them would never get any further.
 func (r *resumed) Deliver(ctx context.Context, page []byte, safe func() error) error {
-	if r.kept == nil {
-		return r.Outlet.Deliver(ctx, page, safe)
-	}
-	page, r.kept = slices.Concat(r.kept, page), nil
-	if _, keepsThemAgain := r.Outlet.(*pipe); keepsThemAgain {
-		return r.Outlet.Deliver(ctx, page, safe)
-	}
-	return r.Outlet.Deliver(ctx, page, func() error {
-		// They go before the cursor moves, so that they can never follow later lines.
-		if err := r.memo.Save(nil); err != nil {
+	for len(r.kept) > 0 {
+		some := firstLines(r.kept, repeatBytes)
+		r.kept = r.kept[len(some):]
+		if err := cmp.Or(r.repeat(ctx, some), ctx.Err()); err != nil {
 			return err
 		}
-		return safe()
-	})
+	}
+	return r.Outlet.Deliver(ctx, page, safe)
+}
+
+func (r *resumed) repeat(ctx context.Context, lines []byte) error {
+	p, isPipe := r.Outlet.(*pipe)
+	if !isPipe {
+		return r.Outlet.Deliver(ctx, lines, func() error { return r.memo.Save(r.kept) })
+	}
+	if err := p.give(ctx, lines); err != nil {
+		return err
+	}
+	p.tail.lines = slices.Concat(lastLine(lines), r.kept) // The reader may still be at work on that line.
+	return r.memo.Save(p.tail.lines)
 }

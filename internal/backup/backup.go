@@ -189,8 +189,8 @@ func (b *Backup) round(ctx context.Context) error {
 	if len(b.tables) == 0 {
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, b.client.Now().UnixMicro())
 	}
-	// A table that has been dropped ends before the cut, and yet with all its writes.
-	cutUs := max(b.manifest.ReachedUs, b.manifest.ThroughUs) + 1
+	// A table that has been dropped ends before the cut, and yet with all its writes and after the last cut.
+	cutUs := max(b.manifest.ReachedUs, b.manifest.ThroughUs+1) + 1
 	view, err := b.confirmCatalog(ctx, cutUs)
 	if err != nil {
 		return err

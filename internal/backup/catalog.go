@@ -154,6 +154,12 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 		}
 		// The shards' clocks may be ahead of the catalog's, and the copy's last moment must have every write.
 		endUs := max(min(t.listed.DroppedUs, cutUs-1), t.LastUs, t.FromUs, m.PrunedUs)
+		// An earlier copy may have been cut just after the drop. It may be damaged, so this one must outlast it.
+		for _, c := range m.Copies {
+			if c.TableID == t.TableID && c != t.Copy {
+				endUs = max(endUs, c.ThroughUs+1)
+			}
+		}
 		t.Extend(endUs, t.definitions)
 		t.DroppedUs, t.Cursors = t.listed.DroppedUs, nil
 		for _, c := range m.Copies {

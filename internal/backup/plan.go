@@ -169,6 +169,9 @@ func (r *restore) warnOfLastWrites(c *archive.Copy, m *archive.Manifest, view *t
 			"to get them, run `ledgerline backup` and then restore again", c.Table)
 	case c.GoneUs != 0:
 		r.warn("table %s was dropped while the backup did not hold it, so any writes after this moment are missing", c.Table)
+		if len(r.Tables) > 1 && r.At.IsZero() {
+			r.warn("the other tables end at that moment too; for their later writes, restore them without %s", c.Table)
+		}
 	}
 }
 

@@ -29,6 +29,15 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 	}
 	restored := &api.Table{Id: 3, Name: "a", Origin: &api.Origin{}}
 	finish := func(m *bookmark) { must(t, m.finish(bulk.Position{Lines: 3}, "line")) }
+	withOthers := func(tables ...*api.Table) {
+		for i, others := range []string{"--if-absent", "--format json"} {
+			options = others
+			other, err := find(7, i == 1, tables...)
+			must(t, err)
+			finish(other)
+		}
+		options = ""
+	}
 	again := func() string { return outcome(find(7, false, a, b)) }
 	for _, c := range []struct {
 		want string
@@ -74,17 +83,9 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 			must(t, os.Chtimes("in", time.Time{}, time.Unix(1, 0)))
 			return again()
 		}},
-		{"and since with others", func(m *bookmark) string {
-			finish(m)
-			for i, others := range []string{"--if-absent", "--format json"} {
-				options = others
-				other, err := find(7, i == 1, a, b)
-				must(t, err)
-				finish(other)
-			}
-			options = ""
-			return again()
-		}},
+		{"and since with others", func(m *bookmark) string { finish(m); withOthers(a, b); return again() }},
+		{"has been restored", func(m *bookmark) string { finish(m); withOthers(a, b); return outcome(find(7, false, restored)) }},
+		{"has been restored", func(m *bookmark) string { finish(m); withOthers(b, a); return outcome(find(7, false, restored, b)) }},
 		{"has been restored", func(*bookmark) string { return outcome(find(7, false, restored)) }},
 		{"has been restored", func(m *bookmark) string { finish(m); return outcome(find(8, false, restored)) }},
 		{"from line 1", func(m *bookmark) string { must(t, m.outdate()); return outcome(find(7, true, a)) }},

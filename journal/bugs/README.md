@@ -481,3 +481,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
 - [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)
 - [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)
+- [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)

@@ -50,11 +50,31 @@ func lostFileOfADroppedTable(r rig) {
 	b := r.open(p.place)
 	p.changeAndCut(b)
 	lost := b.Manifest().Copies[0].Files[0].Name
-	r.check(errors.Join(os.Remove(filepath.Join(p.place.String(), lost)), r.Table("accounts").Drop(r.Context())))
+	aside := filepath.Join(p.place.String(), "damaged")
+	r.check(errors.Join(os.Mkdir(aside, 0o700), os.Rename(filepath.Join(p.place.String(), lost), filepath.Join(aside, filepath.Base(lost)))))
+	r.check(r.Table("accounts").Drop(r.Context()))
 
 	_, err := r.run("backup", "--to", p.place.String(), "--timeout", "1m")
 	r.refused(err, lost)
 	r.check(r.restore(p.place, backup.RestoreOptions{Tables: []string{"accounts"}}))
+	r.has("accounts", p.had[0])
+}
+
+// A round that has listed a table just before its drop ends cuts it afterwards. A new copy must still end later.
+func cutAfterADrop(r rig) {
+	p, ctx := r.beginPast(), r.Context()
+	p.changeAndCut(r.open(p.place))
+	r.check(r.Table("accounts").Drop(ctx))
+	m, err := archive.Load(ctx, p.place)
+	r.check(err)
+	lost, cut := m.Copies[0].Files[0].Name, time.Now().Add(100*time.Millisecond)
+	m.ThroughUs, m.Copies[0].ThroughUs = cut.UnixMicro(), cut.UnixMicro()
+	r.check(errors.Join(m.Save(ctx, p.place), os.Remove(filepath.Join(p.place.String(), lost))))
+
+	_, err = r.run("backup", "--to", p.place.String(), "--timeout", "1m")
+	r.refused(err, lost)
+	_, err = backup.Prune(ctx, p.place, cut.Add(time.Microsecond))
+	r.check(errors.Join(err, r.restore(p.place, backup.RestoreOptions{Tables: []string{"accounts"}})))
 	r.has("accounts", p.had[0])
 }
 

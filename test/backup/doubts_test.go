@@ -45,6 +45,7 @@ func TestDoubts(t *testing.T) {
 		"verify beside a prune": verifyBesideAPrune, "failed index": failedIndex, "lost loads": lostLoads,
 		"first release": firstRelease, "two drops": twoDrops, "late manifest": lateManifest,
 		"short file": shortFile, "rotten file": rottenFile, "lost file of a dropped table": lostFileOfADroppedTable, "fewer nodes": fewerNodes,
+		"cut after a drop": cutAfterADrop,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}

@@ -74,3 +74,14 @@ func TestTheLatestTableOfANameIsChosenWhicheverWasCopiedLast(t *testing.T) {
 		t.Errorf("it chose the dropped table, or failed: %v", err)
 	}
 }
+
+func TestAnEarlierTableOfANameDoesNotStandInForTheLatest(t *testing.T) {
+	m := &archive.Manifest{ThroughUs: 9, Copies: []*archive.Copy{
+		{Table: "t", FromUs: 1, ThroughUs: 2, DroppedUs: 2},
+		{Table: "u", FromUs: 1, ThroughUs: 4, GoneUs: 6},
+		{Table: "t", FromUs: 6, ThroughUs: 8, DroppedUs: 8},
+	}}
+	if atUs, _, err := m.ChooseEnds(nil, 0, []string{"t", "u"}); err == nil {
+		t.Errorf("it chose the moment %d, at which there was no table t", atUs)
+	}
+}

@@ -88,11 +88,20 @@ func (m *Manifest) ChooseEnds(s store.Store, atUs int64, tables []string) (int64
 	case len(others) == 0:
 		return cmp.Or(atUs, lastOf(ended).ThroughUs), ended, nil
 	}
-	chosenUs, chosen, err := m.Choose(s, atUs, others)
-	if err == nil && atUs == 0 { // A table that lacks its last writes may have put the moment before another's drop.
-		return m.ChooseEnds(s, chosenUs, tables)
+	atUs, _, err := m.Choose(s, atUs, others)
+	if err != nil {
+		return 0, nil, err
 	}
-	return chosenUs, append(chosen, ended...), err
+	var earlier []*Copy
+	for _, c := range ended {
+		if c.ThroughUs <= atUs {
+			earlier = append(earlier, c)
+		} else { // A table that lacks its last writes has put the moment before this one's drop.
+			others = append(others, c.Table)
+		}
+	}
+	_, chosen, err := m.Choose(s, atUs, others)
+	return atUs, append(chosen, earlier...), err
 }
 
 // lastOf goes by the copies' ends, since a dropped table that is copied again comes after its successor in the list.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
@@ -101,7 +102,7 @@ type Listing struct{ sizes map[string]int64 }
 func NewListing(sizes map[string]int64) Listing {
 	l := Listing{make(map[string]int64, len(sizes))}
 	for name, size := range sizes {
-		l.sizes[fileID(name)] = size
+		l.sizes[strings.ToLower(name)] = size // A file system that ignores case may spell a folder otherwise.
 	}
 	return l
 }
@@ -111,7 +112,7 @@ func NewListing(sizes map[string]int64) Listing {
 func (c *Copy) Check(ctx context.Context, s store.Store, listing Listing) error {
 	files, err := c.AllFiles(ctx, s)
 	for _, f := range files {
-		if size, listed := listing.sizes[fileID(f.Name)]; err == nil && (!listed || size != f.Bytes) {
+		if size, listed := listing.sizes[strings.ToLower(f.Name)]; err == nil && (!listed || size != f.Bytes) {
 			_, err = f.get(ctx, s)
 		}
 	}

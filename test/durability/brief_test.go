@@ -34,6 +34,7 @@ func TestTwoThatRestartAtOnceServeBesideADeadThirdByDefault(t *testing.T) {
 			l.verify()
 			return
 		}
+		t.Log("the two wait for the third")
 		l.restart(c)
 	}
 	t.Errorf("the two waited for the third after each of %d quick restarts", restarts)

@@ -19,10 +19,11 @@ const (
 func (m *Monitor) SetFast(fast bool) { m.fast = fast }
 
 // Deadline returns when the first peer will be missed, unless it is heard before then.
+// A node that has itself been paused misses none before its next tick.
 func (m *Monitor) Deadline(now time.Duration) time.Duration {
 	first := now + time.Hour
 	for _, p := range m.peers {
-		if !p.Down {
+		if !p.Down && !m.wasPaused(now) {
 			first = min(first, now-p.silentFor(now)+m.silenceTimeout(p, now)+1)
 		}
 	}

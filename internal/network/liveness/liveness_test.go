@@ -93,6 +93,15 @@ func TestANodeDoesNotBlameItsPeersForItsOwnPause(t *testing.T) {
 	}
 }
 
+// A timer for a deadline that has passed, and that CheckSilence leaves as it is, would be set again without end.
+func TestANodeThatWasPausedHasNoDeadlineUntilItsNextTick(t *testing.T) {
+	n := newNode()
+	n.now += time.Second
+	if n.CheckSilence(n.now); n.Deadline(n.now) <= n.now {
+		t.Error("the deadline has passed, and stays so")
+	}
+}
+
 func TestANodeThatCannotSyncFallsSilent(t *testing.T) {
 	n := newNode()
 	n.live(stuckAfter+2*Interval, nil)

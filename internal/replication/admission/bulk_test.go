@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+)
+
+// workClock moves only by the work that a lane does, or while that is idle.
+type workClock struct{ now time.Duration }
+
+func (c *workClock) Now() time.Duration { return c.now }
+func (c *workClock) Wall() time.Time    { return time.Unix(0, int64(c.now)) }
+func (*workClock) Flush()               {}
+func (*workClock) FlushUrgent()         {}
+
+// refusalsBeside has writes take a part of a real lane's time for 30 s. From the tenth second on, bulk work of some
+// kind always has another job for it. The lane and its controller are joined as in a worker of the host.
+func refusalsBeside(load float64, bulk func(*sched.Lane, func(finish func()))) (refused, jobs int) {
+	const writeTakes, jobTakes = 50 * time.Microsecond, 5 * time.Millisecond
+	clock := &workClock{}
+	lane := sched.NewLoop(clock).NewLane(1, func(work func()) { work() }, clock)
+	c := New(DefaultShedAfter, 1)
+	lane.Every(shard.TickInterval, func() {
+		c.Tick(clock.now, c.Delay(lane.MeasureDelay()))
+		lane.CountClients(c.Open())
+		lane.HoldBackground(c.Refusing())
+	})
+	var nextWrite time.Duration
+	var spend func(time.Duration)
+	write := func() {
+		lane.Foreground(1)
+		spend(writeTakes)
+		c.Done()
+	}
+	heavy := func() bool { return false }
+	spend = func(d time.Duration) {
+		end := clock.now + d
+		for ; nextWrite <= end; nextWrite += time.Duration(float64(writeTakes) / load) {
+			clock.now = nextWrite
+			if admitted, _ := c.Admit(Arrival{Light: heavy}); admitted { // A lookup comes with each, and costs nothing.
+				c.Done()
+			}
+			if admitted, _ := c.Admit(Arrival{Write: true, Backlog: lane.Backlog(), Light: heavy}); admitted {
+				lane.Post(write)
+			} else {
+				refused++
+			}
+		}
+		clock.now = end
+	}
+	var job func(finish func())
+	job = func(finish func()) {
+		jobs++
+		spend(jobTakes)
+		finish()
+		bulk(lane, job)
+	}
+	if bulk != nil {
+		lane.After(10*time.Second, func() { bulk(lane, job) })
+	}
+	for clock.now < 30*time.Second {
+		if !lane.Turn() {
+			spend(nextWrite - clock.now)
+		}
+	}
+	return refused, jobs
+}
+
+func TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry(t *testing.T) {
+	const easy, busy = 0.7, 0.94
+	if refused, _ := refusalsBeside(busy, nil); refused > 0 {
+		t.Fatalf("%d writes were refused without any bulk work", refused)
+	}
+	for name, bulk := range map[string]func(*sched.Lane, func(func())){"a build": (*sched.Lane).Build, "resharding": (*sched.Lane).Steady} {
+		if refused, jobs := refusalsBeside(easy, bulk); refused > 0 || jobs == 0 {
+			t.Errorf("at an easy load %s ran %d jobs, and had %d writes refused", name, jobs, refused)
+		}
+		var broken error
+		if refused, _ := refusalsBeside(busy, bulk); refused > 0 {
+			broken = fmt.Errorf("%s had %d writes refused", name, refused)
+		}
+		xfail.Known(t, "builds and resharding can make calls fail", broken)
+	}
+}

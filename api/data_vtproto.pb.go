@@ -35,6 +35,7 @@ func (m *Error) CloneVT() *Error {
 	r.Reason = m.Reason
 	r.Version = m.Version
 	r.Cut = m.Cut
+	r.Token = m.Token
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.Index = m.Index
 	if rhs := m.LagMs; rhs != nil {
@@ -480,6 +481,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Duplicates = m.Duplicates
 	r.Bulk = m.Bulk
 	r.Follow = m.Follow.CloneVT()
+	r.MaxChecked = m.MaxChecked
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -955,6 +957,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Cut != that.Cut {
+		return false
+	}
+	if this.Token != that.Token {
 		return false
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
@@ -1596,6 +1601,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if !this.Follow.EqualVT(that.Follow) {
+		return false
+	}
+	if this.MaxChecked != that.MaxChecked {
 		return false
 	}
 	if this.Bulk != that.Bulk {
@@ -2267,6 +2275,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.Token) > 0 {
+		i -= len(m.Token)
+		copy(dAtA[i:], m.Token)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Token)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Cut {
 		i--
@@ -3347,6 +3362,13 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.MaxChecked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxChecked))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Follow != nil {
 		size, err := m.Follow.MarshalToSizedBufferVT(dAtA[:i])
@@ -4738,6 +4760,10 @@ func (m *Error) SizeVT() (n int) {
 	if m.Cut {
 		n += 2
 	}
+	l = len(m.Token)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
@@ -5172,6 +5198,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Follow != nil {
 		l = m.Follow.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxChecked != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxChecked))
 	}
 	if m.Bulk {
 		n += 3
@@ -5926,6 +5955,42 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cut = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Token = stringValue
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
@@ -8743,6 +8808,25 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxChecked", wireType)
+			}
+			m.MaxChecked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxChecked |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)

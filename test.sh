@@ -7,7 +7,7 @@ cd "$(dirname "$0")"
 # AWS's SDKs look for credentials at a cloud's metadata address unless they are told not to.
 export AWS_EC2_METADATA_DISABLED=true
 
-all=(generated lint models fuzz simulation canaries scenarios tests python dynamodb openapi)
+all=(generated lint models fuzz simulation raced canaries scenarios tests python dynamodb openapi)
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
@@ -42,9 +42,14 @@ fuzz_target() {
   return $status
 }
 
-# Every test of the simulation. The race detector has nothing to find in one goroutine, and would slow it tenfold.
+# Every test of the simulation. The race detector would slow it tenfold.
 check_simulation() {
   go test ./internal/lab/sim -timeout 0 -v -schedules "${SCHEDULES:-700}" | grep -vE '^(=== RUN|=== PAUSE|=== CONT| +--- PASS)'
+}
+
+# A schedule has one goroutine. But several side by side share whatever the catalog and the shards keep in their packages, as a node's lanes do.
+check_raced() {
+  go test -race ./internal/lab/sim -timeout 0 -run 'TestSchedules$' -cpu 4 -first 12 -schedules 12
 }
 
 # Only when named, since it takes many minutes: shows that the simulation catches each planted bug.
@@ -60,7 +65,7 @@ check_canaries() {
   local IFS='|' bugs=(
     stale-cached-record follower-denies-owner ignore-tokens skip-read-check query-ignores-spread path-not-followed
     local-entry-not-moved retry-applies-twice close-not-hidden no-restart-rule feed-tail-has-a-gap expiry-not-inherited
-    pull-cursor-cut-short
+    pull-cursor-cut-short feed-trimmed-too-soon feed-lists-nothing-hidden
   ) bug
   for bug in "${bugs[@]}"; do ls "internal/lab/sim/testdata/planted/$bug.txt" >/dev/null; done
   go test ./internal/lab/sim -timeout 0 -v -run "TestPlantedBugs/^(${bugs[*]})\$" -planted -by-schedules -hunt-schedules 400 | grep -v '^=== '
@@ -156,7 +161,7 @@ if (($#)); then
   stages=("$@")
 elif ((cores >= 16)); then
   # Tests on real clusters have deadlines, so they do not run beside the checks that take every core.
-  stages=(generated "lint models simulation canaries scenarios" "fuzz python dynamodb openapi" tests)
+  stages=(generated "lint models simulation raced canaries scenarios" "fuzz python dynamodb openapi" tests)
 else
   stages=("${all[@]}")
 fi

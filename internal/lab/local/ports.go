@@ -17,7 +17,17 @@ const (
 	lowestFreePort  = 10000
 	highestFreePort = 29998
 	freePortTries   = 100
+	fewestFreePorts = 2000
 )
+
+// endOfFreePorts takes the kernel's range as Linux shows it. One that leaves too few ports below it cannot be avoided.
+func endOfFreePorts(outgoing string) int {
+	var first int
+	if _, err := fmt.Sscan(outgoing, &first); err != nil || first < lowestFreePort+fewestFreePorts {
+		return highestFreePort
+	}
+	return min(first&^1, highestFreePort)
+}
 
 // ports gives each node two ports in a row, and keeps other local clusters off
 // them, even while the node is down, by holding the UDP port of the same number.
@@ -60,8 +70,10 @@ func (p *ports) takeNext() (err error) {
 	if p.base != 0 {
 		return p.take(p.base + 2*len(p.first))
 	}
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems begin theirs above ours.
+	end := endOfFreePorts(string(outgoing))
 	for range freePortTries {
-		if err = p.take(lowestFreePort + rand.IntN(highestFreePort-lowestFreePort)&^1); err == nil {
+		if err = p.take(lowestFreePort + rand.IntN(end-lowestFreePort)&^1); err == nil {
 			break
 		}
 	}

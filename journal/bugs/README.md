@@ -481,3 +481,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
 - [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)
 - [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)
+- [A node that had been paused spun on a timer](bug-paused-node-spins.md)
+- [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)

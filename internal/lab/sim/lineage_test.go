@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -285,6 +286,11 @@ func TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake(t *testi
 	if !slices.ContainsFunc(w.copiesOn(m.image()), keeps) || m.process.host.Shelved() == 0 {
 		w.fail("%s does not keep, and report, the writes that only it has", m)
 	}
+	var shelved error
+	if m.hasShelved(id) {
+		shelved = fmt.Errorf("the records that only %s has are shelved", m)
+	}
+	xfail.Known(t, "a cluster goes on from snapshots that were started by mistake", shelved)
 }
 
 // Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.

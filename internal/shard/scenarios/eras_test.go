@@ -1,12 +1,14 @@
 package scenarios
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -132,6 +134,15 @@ func TestRestoresOfOneBackupGiveOutDifferentVersions(t *testing.T) {
 	}
 	spread := slices.Max(lost) - slices.Min(lost)
 	s.expect(spread > 1<<47, "the versions of 20 restores lie within %d of each other", spread)
+
+	writeAfterRestore(1, 20)
+	stale := putOf("ann", `"n":99`)
+	stale.IfVersion = &lost[1]
+	var broken error
+	if s.write("ann", stale).code() == ok {
+		broken = errors.New("the version of a lost write passed for another's")
+	}
+	xfail.Known(t, "two restores that draw the same numbers give out the same versions", broken)
 }
 
 func TestAVersionDoesNotPassInTheNextTableOfItsName(t *testing.T) {

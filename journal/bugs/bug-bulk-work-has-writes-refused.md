@@ -1,0 +1,22 @@
+# Builds and resharding have writes refused on a busy lane (open)
+
+**Who found it.** The benchmarks of [builds](../indexes/backfill.md) and [resharding](../cluster/resharding-pace.md).
+
+**Cause.** Bulk work keeps a least share of a lane, so that it ends under any load: a 25th for a build, and an eighth for resharding.
+A build also begins with up to a quarter. If clients leave less, a queue stands, and admission refuses them.
+
+**Test.** `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` is expected to fail. It joins a real lane and its controller on a clock that work moves.
+Its jobs spend all their time on the lane, where real ones also wait, so the loads below are not those of a real node.
+
+**What we tried.** Both kinds fell to a 25th whenever the lane had a standing delay of 0.6 ms. These are the writes refused in 20 s:
+
+| Clients' load | No bulk work | A build | With that | Resharding | With that |
+|--:|--:|--:|--:|--:|--:|
+| 70% | 0 | 0 | 0 | 0 | 0 |
+| 80% | 0 | 136 | 0 | 0 | 0 |
+| 90% | 0 | 981 | 924 | 13,181 | 0 |
+| 94% | 0 | 6,222 | 7,294 | 24,152 | 14,126 |
+| 98% | 0 | 16,845 | 8,578 | 37,749 | 8,250 |
+
+**We did not keep it.** It only moves the edge, and at half load the build ran 1,084 jobs for 1,977. To refuse nobody, bulk work would have to stop
+altogether on a full lane, which would then never get the split that relieves it.

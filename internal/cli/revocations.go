@@ -52,15 +52,11 @@ func (r *remote) repeatRevocations(ctx context.Context) error {
 }
 
 func (r *remote) revokeKeysAgain(ctx context.Context) error {
-	seen := certs.ReadSeenKeys(r.adminDir)
 	whole, err := r.Catalog(ctx)
 	if err != nil {
 		return err
 	}
 	view := new(topology.View).Apply(whole)
-	if err := seen.Update(view.Cluster, view.APIKeys()); err != nil { // A check may well run with a directory that is read-only.
-		fmt.Fprintf(r.notes, "Warning: the keys that programs revoke cannot be recorded for a restore of all directories: %v\n", err)
-	}
 	for _, key := range view.APIKeys() {
 		if revoked, err := certs.KeyIsRevoked(r.adminDir, view.Cluster, key); err != nil {
 			return err

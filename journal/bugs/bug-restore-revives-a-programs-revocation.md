@@ -1,4 +1,4 @@
-# A restore revived a key that a program had revoked (narrowed)
+# A restore revived a key that a program had revoked (open)
 
 **Who found it.** The test of rights and bad input.
 
@@ -6,10 +6,9 @@
 
 **Cause.** Only the command recorded a revocation outside the cluster.
 
-**Fix.** `status --check` notes the keys that it sees, and records those that have gone since as revoked. A revocation since the
-last check is left. The restored disks and the operator's directory are then just what they would be without it, so the only safe
-rule would end every key at every restore or move. The cost: a key that a check has missed after a restore of an older backup
-stays revoked if a later one is restored next.
+**A try that was undone.** `status --check` noted the keys that it saw, and recorded those that had gone as revoked. The test of
+the operator's tools then ran it under a key that may not see the others, which had every key revoked. A key is also absent
+after a restore of an older backup, so absence never proves a revocation. Without that, the restored disks and the operator's
+directory are just what they would be had nothing been revoked. The only safe rule would end every key at every restore or move.
 
-**Test.** `TestRevocationsOutlastARestoreOfAllDirectories`, which failed without it. `TestAKeyThatWasSeenAndIsGoneCountsAsRevoked`
-has an expected failure for the rest.
+**Test.** `TestRevocationsOutlastARestoreOfAllDirectories` has an expected failure.

@@ -41,9 +41,5 @@ func KeyIsRevoked(dir string, cluster uint64, key *api.APIKey) (bool, error) {
 }
 
 func revokedKeyFile(dir string, cluster uint64, key *api.APIKey) string {
-	return filepath.Join(dir, RevokedKeysDir, nameOfRecord(cluster, key))
-}
-
-func nameOfRecord(cluster uint64, key *api.APIKey) string {
-	return fmt.Sprintf("%s-%d-%.100s", api.ClusterName(cluster), key.Id, url.PathEscape(key.Name))
+	return filepath.Join(dir, RevokedKeysDir, fmt.Sprintf("%s-%d-%.100s", api.ClusterName(cluster), key.Id, url.PathEscape(key.Name)))
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestTheDerivationKeyCanBeCarriedToANewCA(t *testing.T) {
@@ -44,28 +43,4 @@ func TestAnotherOperatorsRevocationOfAKeyIsFound(t *testing.T) {
 			t.Errorf("key %d is revoked: %v, with %v", id, revoked, err)
 		}
 	}
-}
-
-func TestAKeyThatWasSeenAndIsGoneCountsAsRevoked(t *testing.T) {
-	dir, keys := t.TempDir(), []*api.APIKey{{Id: 1, Name: "shop"}, {Id: 2, Name: "leaked"}}
-	check := func(cluster uint64, present ...*api.APIKey) {
-		if err := ReadSeenKeys(dir).Update(cluster, present); err != nil {
-			t.Fatal(err)
-		}
-	}
-	revoked := func(key *api.APIKey) bool {
-		is, _ := KeyIsRevoked(dir, 7, key)
-		return is
-	}
-	check(7, keys...)
-	check(8)
-	if check(7, keys[0]); revoked(keys[0]) || !revoked(keys[1]) {
-		t.Errorf("the present key is revoked: %v, and the absent one: %v", revoked(keys[0]), revoked(keys[1]))
-	}
-	// A program now revokes the first key too, and all nodes are restored before the next check.
-	var revived error
-	if check(7, keys...); !revoked(keys[0]) {
-		revived = errors.New("nothing records the revocation")
-	}
-	xfail.Known(t, "a restore revives a key that a program has revoked since the last check", revived)
 }

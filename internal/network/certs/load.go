@@ -9,7 +9,6 @@
 //	issued/                every certificate ever made, by serial number, and the keys of those renewed
 //	revoked.crl            the revocation list
 //	revoked-keys/          a file for each API key that has been revoked
-//	seen-keys/             a file for each API key that the last `status --check` saw
 //
 // A certificate names its holder and its holder's role. Only a node's opens the calls between nodes.
 // Nothing here destroys a certificate or a key, and nothing needs the catalog.

@@ -1,5 +1,7 @@
 # Three nodes on one machine, to develop against. They have no certificates, so their ports are only published on loopback.
-#   CGO_ENABLED=0 GOOS=linux go build -o bin/ ./cmd/ledgerline && docker compose -f deploy/compose.yaml up
+#   CGO_ENABLED=0 GOOS=linux go build -o bin/ ./cmd/ledgerline
+#   docker compose -f deploy/compose.yaml run --rm init      # only the first time
+#   docker compose -f deploy/compose.yaml up
 # HTTP and DynamoDB's protocol are then at 127.0.0.1:7101, 7103 and 7105. A Go client dials the nodes by their
 # names, so run it in this project's network, with the address db1:7100.
 name: ledgerline
@@ -15,8 +17,6 @@ x-node: &node
     - --peers=db1:7100,db2:7100,db3:7100
     - --memory=1GiB
     - --insecure
-  depends_on:
-    init: {condition: service_completed_successfully}
   healthcheck:
     test: [CMD, ledgerline, status, --check]
     interval: 10s
@@ -24,8 +24,9 @@ x-node: &node
   stop_grace_period: 1m
 
 services:
-  # This begins the cluster the first time, and later leaves it alone.
+  # The profile keeps this out of `up`, so that nodes whose volumes are missing wait, and begin no empty cluster.
   init:
+    profiles: [init]
     build: {context: ../bin, dockerfile: ../deploy/Dockerfile}
     command: [init, --if-new, /var/lib/ledgerline/node]
     volumes: [db1:/var/lib/ledgerline]

@@ -21,7 +21,7 @@ that can see a cluster joins that one instead.`,
 		Example: `  sudo -u ledgerline ledgerline init /var/lib/ledgerline`,
 		Args:    cobra.ExactArgs(1),
 	}
-	// --if-new lets the Compose file run init at each start. It is off since an operator who expects a new cluster must
+	// --if-new lets a script run init at each start. It is off since an operator who expects a new cluster must
 	// learn that there is an old one. Turn it on only where the data can be replaced. See journal/bugs/release-checks.md.
 	ifNew := cmd.Flags().Bool("if-new", false, "succeed, and do nothing, if the directory already belongs to a cluster")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

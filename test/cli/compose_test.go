@@ -12,17 +12,25 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
-// Compose runs init at every start, and starts no node unless that succeeds.
-func TestTheComposeFilesInitSucceedsOnADirectoryInUse(t *testing.T) {
+// An init at every start would begin an empty cluster whenever the volumes are missing.
+func TestTheComposeFileBeginsAClusterOnlyWhenAsked(t *testing.T) {
 	text, err := os.ReadFile("../../deploy/compose.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var compose struct {
-		Services map[string]struct{ Command []string }
+		Services map[string]struct {
+			Command, Profiles []string
+			DependsOn         map[string]any `yaml:"depends_on"`
+		}
 	}
 	if err := yaml.Unmarshal(text, &compose); err != nil {
 		t.Fatal(err)
+	}
+	for name, service := range compose.Services {
+		if _, awaitsInit := service.DependsOn["init"]; awaitsInit || name == "init" && len(service.Profiles) == 0 {
+			t.Errorf("service %s has every start run init", name)
+		}
 	}
 	fresh, used := t.TempDir(), localtest.Start(t, local.Config{Nodes: 1}).Nodes()[0].Dir
 	args := compose.Services["init"].Command

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // A data directory that was restored, or is new, may lack revocations, and so may all the others that it meets. It is then in
@@ -18,10 +20,12 @@ func Doubt(dir string) error { return replace(filepath.Join(dir, doubtFile), nil
 // InDoubt reports whether a data directory has that mark.
 func InDoubt(dir string) bool { return exists(filepath.Join(dir, doubtFile)) }
 
-// EndDoubt takes the mark away. It needs no sync, since a mark that a power cut brings back costs only a wait.
+// EndDoubt durably takes the mark away. If a power cut brought it back on every node, they would all wait for the operator again.
 func EndDoubt(dir string) error {
-	if err := os.Remove(filepath.Join(dir, doubtFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(dir, doubtFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return nil
+	return durable.SyncDir(dir)
 }

@@ -196,6 +196,15 @@ func (f *File) Renew() error {
 	return f.replace(f.verdict())
 }
 
+// Erase durably empties the birthmark in a directory, which then counts as a copy. Unlike SetOrigin, it needs no free block.
+func Erase(dir string) error {
+	path := filepath.Join(dir, Name)
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(syncPath(path), syncPath(dir))
+}
+
 // Blind reports whether the file system has said nothing of the latest birthmark by which a copy would differ.
 func (f *File) Blind() bool {
 	f.mu.Lock()

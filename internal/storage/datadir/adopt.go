@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
@@ -35,7 +36,14 @@ func declare(dir string, origin birthmark.Origin) (name string, err error) {
 	if err != nil && !errors.Is(err, birthmark.ErrLost) {
 		return "", err
 	}
-	if err := mark.SetOrigin(origin); err != nil {
+	err = mark.SetOrigin(origin)
+	if origin == birthmark.Copied {
+		// A full disk is a common reason for a move.
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			err = birthmark.Erase(f.LogDir())
+		}
+		return f.Name, err
+	} else if err != nil {
 		return "", err
 	}
 	if f.Format < version.Format4 {

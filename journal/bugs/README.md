@@ -484,3 +484,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)
 - [A node that had been paused spun on a timer](bug-paused-node-spins.md)
 - [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
+- [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)

@@ -10,3 +10,8 @@ quotes enclose cells.
 **Fix.** Both go by `misfit`.
 
 **Test.** `TestNoCellOfCSVChangesSilently` now draws spare separators, and failed at seed 54 without the fix.
+
+**Later.** The test of this fix named two more forms: short rows between the quotes, and another row that proves quoting. So
+`import` now also asks about a cell of TSV with both a tab and a line end, and about four or more lines that each fit the columns.
+`TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed` failed on both before. Two or three such lines between commas, in a file that
+quotes other cells, are still read as RFC 4180 has them.

@@ -13,6 +13,9 @@ import (
 
 const ordinaryQuotesAdvice = "if quotes are ordinary characters there, as in a database's dump, add --quotes=false"
 
+// An address of two or three lines may have a row's number of commas in each by chance. More lines seldom do.
+const suspiciousLines = 4
+
 // quoting gathers what the rows of an input show of that.
 type quoting struct {
 	separator rune
@@ -21,6 +24,8 @@ type quoting struct {
 	proven bool
 	// These are the first rows that also make sense without quoting: of one line, and of several.
 	oneLine, manyLines int64
+	// swallowing is the first row with a cell that looks so much like other rows that no proof excuses it.
+	swallowing int64
 }
 
 func newQuoting(separator rune, header row, columns []*column) quoting {
@@ -40,7 +45,11 @@ func (q *quoting) see(r row) {
 			fitting++
 		}
 	}
+	tabs := q.separator == '\t'
+	hasRows := func(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(cell, "\t") }
 	switch {
+	case tabs && slices.ContainsFunc(r.cells, hasRows), lines >= suspiciousLines && fitting == lines && len(q.columns) > 1:
+		q.swallowing = cmp.Or(q.swallowing, r.line)
 	case 2*fitting <= lines:
 		q.proven = true
 	case lines > 1:
@@ -57,6 +66,8 @@ func (q *quoting) see(r row) {
 func (q *quoting) settle() error {
 	const text = "the quotes on line %d can be read in two ways: add --quotes if they enclose a cell; " + ordinaryQuotesAdvice
 	switch tabs := q.separator == '\t'; {
+	case q.swallowing != 0:
+		return fmt.Errorf(text, q.swallowing)
 	case q.manyLines != 0 && (tabs || !q.proven):
 		return fmt.Errorf(text, q.manyLines)
 	case q.oneLine != 0 && tabs && !q.proven:

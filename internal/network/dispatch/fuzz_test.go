@@ -31,6 +31,7 @@ func FuzzReply(f *testing.F) {
 // FuzzScanCursor holds that a cursor is refused, or else is just what a scan would have returned.
 func FuzzScanCursor(f *testing.F) {
 	f.Add((&scanCursor{table: 1, start: 2, after: []byte("key")}).encode(&api.ScanRequest{}), false)
+	f.Add((&scanCursor{table: 1, start: 2, rows: 3, namesRows: true}).encode(&api.ScanRequest{}), false)
 	f.Fuzz(func(t *testing.T, cursor []byte, addChecksum bool) {
 		req := &api.ScanRequest{Cursor: bytes.Clone(cursor)}
 		if addChecksum {

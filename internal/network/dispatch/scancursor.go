@@ -74,7 +74,7 @@ func (at *scanCursor) parse(req *api.ScanRequest) error {
 		return damagedScanCursor()
 	}
 	at.table, at.start = api.TableID(binary.BigEndian.Uint32(b[1:])), binary.BigEndian.Uint64(b[5:])
-	if b[0] != scanCursorFormat {
+	if at.namesRows = b[0] != scanCursorFormat; at.namesRows {
 		at.rows = binary.BigEndian.Uint64(b[scanCursorHead:])
 	}
 	if at.after = b[head:end]; b[0] == censusCursorFormat {

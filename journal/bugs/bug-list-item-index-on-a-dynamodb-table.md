@@ -9,3 +9,6 @@
 **Fix.** From format 5 that protocol marks such an index as one of plain names, and only the mark waives the check.
 
 **Test.** `TestOnlyAnIndexOfPlainNamesMayLookLikeOneOnAListsItem`, which failed without it.
+
+The HTTP API did not show that mark, so the index by which Python lists duplicates lacked it, and was refused or read a name as a
+path. The API now shows and takes it. `test_duplicates_keep_to_plain_names` failed without that.

@@ -14,3 +14,6 @@ checks. The cost is that long readings check more of the records that have latel
 
 **Test.** `TestASelectOfManyValuesAdvancesHoweverSlowItsQueriesAre` and `TestAScanChecksNoMoreRowsThanItsCallerAllows`, which
 failed without it, and `TestATryIsRepeatedOnlyIfSomeShardDidNotLookBackToItsStart`.
+
+A second test found that a `SELECT` of a table's empty partitions still could not end a page. It now can, and the first of those
+tests failed without that.

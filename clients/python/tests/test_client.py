@@ -300,6 +300,13 @@ class ClientTest(unittest.TestCase):
                 ledgerline.Client(ADDRESSES, tls=ssl.create_default_context(), api_key=key)
             self.assertNotIn("secret", repr(raised.exception))
 
+    def test_duplicates_keep_to_plain_names(self) -> None:
+        self.table.load([{"id": 1, "e[0]": "x"}, {"id": 2, "e[0]": "x"}])
+        once, db = self.table.index("once"), self.table._client
+        db._run(db._alter("PUT", once._path, partition=["e[0]"], unique=True, plain_names=True, shards=1))
+        self.assertRaises(ledgerline.Error, once.wait_until_ready, 60)
+        self.assertEqual([found["keys"] for found in once.duplicates()], [[{"id": 1}, {"id": 2}]])
+
     def test_unique_lookup(self) -> None:
         by_email = self.table.index("by_email")
         by_email.create(["email"], unique=True, case_insensitive=True, shards=2)

@@ -110,6 +110,7 @@ type Definition struct {
 	Local           bool       `json:"local,omitzero"`
 	Unique          bool       `json:"unique"`
 	CaseInsensitive bool       `json:"case_insensitive"`
+	PlainNames      bool       `json:"plain_names,omitzero"`
 	NoSpreading     bool       `json:"no_spreading"`
 	CheckOnRead     bool       `json:"check_on_read"`
 	Shards          *uint32    `json:"shards"`
@@ -176,7 +177,7 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 		Definition: Definition{
 			Partition: def.GetPartition(), Sort: def.GetSort(), Where: def.GetWhere(), Include: def.GetInclude(),
 			IncludeAll: def.GetIncludeAll(), Types: newTypes(def.GetTypes()), Local: def.GetLocal(),
-			Each: def.GetEach(), Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(),
+			Each: def.GetEach(), Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(), PlainNames: def.GetPlainNames(),
 			NoSpreading: def.GetNoSpreading(), CheckOnRead: def.GetCheckOnRead(), Shards: new(def.GetShards()),
 		},
 		Normalized: def.GetNormalized(),

@@ -179,6 +179,9 @@ func (c *call) queryRows(read *reading, queries []*api.QueryRequest, token *sele
 		if !part.more {
 			at++
 			part.more, part.beginsValue = at < len(queries), true
+			if part.more && len(part.records) == 0 { // A page that runs out of time can then end between two empty partitions.
+				part.passed, token.Partition = record.Doc{}, uint(at)
+			}
 		}
 		return part, err
 	}

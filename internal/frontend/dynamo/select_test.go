@@ -111,21 +111,27 @@ func (f distant) Query(ctx context.Context, q *api.QueryRequest) (*api.QueryRepl
 }
 
 func TestASelectOfManyValuesAdvancesHoweverSlowItsQueriesAre(t *testing.T) {
+	const index = "orders.global WHERE tag"
 	values := "'t'"
 	for i := range maxPartitions - 1 {
 		values += fmt.Sprintf(", 'a%d'", i)
 	}
 	for _, c := range []struct {
+		from      string
 		unique    bool
 		delay     time.Duration
 		mostPages int
-	}{{true, 20 * time.Millisecond, 1}, {false, 20 * time.Millisecond, 1}, {true, 400 * time.Millisecond, 4}, {false, time.Second, 100}} {
+	}{
+		{index, true, 20 * time.Millisecond, 1}, {index, false, 20 * time.Millisecond, 1}, {index, true, 400 * time.Millisecond, 4},
+		{index, false, time.Second, 100}, {"orders WHERE pk", false, 100 * time.Millisecond, 5},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			backend := distant{newFake(t), c.delay}
 			backend.table.Indexes[0].Definition.Unique = c.unique
+			backend.item = record.Update(backend.item, record.Doc{}.With("pk", record.Text("t")), nil)
 			token, items := "", 0
 			for range c.mostPages {
-				w, request := httptest.NewRecorder(), `{"Statement": "SELECT * FROM orders.global WHERE tag IN [`+values+`]"`+token+`}`
+				w, request := httptest.NewRecorder(), `{"Statement": "SELECT * FROM `+c.from+` IN [`+values+`]"`+token+`}`
 				Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request), func() {})
 				var reply struct {
 					Items     []any

@@ -31,7 +31,8 @@ func definition(d describe.Definition) (*api.IndexDefinition, error) {
 	return &api.IndexDefinition{
 		Partition: d.Partition, Sort: d.Sort, Where: d.Where, Include: d.Include, IncludeAll: d.IncludeAll, Types: types, Shards: shards,
 		Unique: d.Unique, Local: d.Local, CaseInsensitive: d.CaseInsensitive, NoSpreading: d.NoSpreading, CheckOnRead: d.CheckOnRead,
-		Each: d.Each,
+		PlainNames: d.PlainNames,
+		Each:       d.Each,
 	}, err
 }
 

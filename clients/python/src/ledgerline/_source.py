@@ -191,7 +191,7 @@ class IndexCalls(SourceCalls):
         if status["state"] != "failed" or not status.get("duplicates"):
             return (yield from self._scan_duplicates())
         twin = IndexCalls(self._client, None, self._path + ".duplicates")
-        kept = ("partition", "each", "where", "types", "case_insensitive", "shards")
+        kept = ("partition", "each", "where", "types", "case_insensitive", "plain_names", "shards")
         yield from self._client._alter("PUT", twin._path, **{name: status.get(name) for name in kept})
         try:
             yield from twin._wait_until_ready()

@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
-	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
@@ -253,13 +252,10 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	return k.stripe
 }
 
-func (k *call) isLargeWrite() bool {
-	return k.request.Writes() && k.request.SizeVT() > drain.LargeWriteBytes
-}
-
 // dwell returns how long the shard may hold the call without that being a sign of trouble.
 func (k *call) dwell() time.Duration {
-	if k.isLargeWrite() {
+	const largeBytes = 16 << 10
+	if k.request.Writes() && k.request.SizeVT() > largeBytes {
 		return 2 * time.Second // It is slow when the links are full, and each probe would send all of it twice more.
 	}
 	if k.request.BulkWrite != nil || k.request.Load != nil {
@@ -327,8 +323,15 @@ func (k *call) behind() bool {
 	})
 }
 
+// queued reports whether the call is a write that full links hold up on its way to a live node. Copies would fill them further.
+func (k *call) queued() bool {
+	return k.routed.Write && k.owner.linksFull(k.owner.timer.now()) && slices.ContainsFunc(k.routed.Tries(), func(t router.Try) bool {
+		return k.owner.isLocal(t.Hop()) || !k.owner.link(t.Hop()).suspect.Load()
+	})
+}
+
 func (k *call) Send(t router.Try) (uint64, *api.Error) {
-	if k.stripe.ticking && k.behind() {
+	if k.stripe.ticking && (k.behind() || k.queued()) {
 		return 0, errBehind
 	}
 	k.request.TimeoutMs, k.request.NextHop = uint32(t.Timeout.Milliseconds())+1, 0

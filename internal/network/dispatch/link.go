@@ -152,6 +152,10 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	return k.request.Id, nil
 }
 
+func (d *Dispatcher) linksFull(now time.Duration) bool {
+	return now < time.Duration(d.linksFullUntil.Load())
+}
+
 // expect precedes whatever the node will owe an answer to.
 func (l *link) expect() {
 	now := l.owner.timer.now()
@@ -233,7 +237,7 @@ func (l *link) check() (suspected bool) {
 		if l.main != nil {
 			l.main.askAfterNode()
 		}
-	case quiet < busySilence && now < time.Duration(l.owner.linksFullUntil.Load()):
+	case quiet < busySilence && l.owner.linksFull(now):
 	case quiet < 2*half:
 		next = l.quietSince + 2*half
 	case quiet > hangUpAfter+l.owner.config.Silence:

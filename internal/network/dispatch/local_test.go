@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // forwardingNode is node 1. It follows node 2, and holds whatever it is to forward there.
@@ -113,10 +111,8 @@ func TestAGatewayRefusesMiddlingWritesThatHaveFilledALink(t *testing.T) {
 		if refusal := send(17_000); refusal.GetCode() != api.Error_OVERLOADED {
 			t.Fatalf("the link does not count as full: a large write gets %v", refusal)
 		}
-		var taken error
 		if send(15_000).GetCode() != api.Error_OVERLOADED {
-			taken = fmt.Errorf("a write of 15 KB joins a queue of %d bytes, with a wait of %v", l.queue.Bytes(), l.queue.Wait())
+			t.Errorf("a write of 15 KB joins a queue of %d bytes, with a wait of %v", l.queue.Bytes(), l.queue.Wait())
 		}
-		xfail.Known(t, "batches of middling records collapse full links", taken)
 	})
 }

@@ -10,9 +10,9 @@ import "time"
 const ShortBytes = 64 << 10
 
 // Lookups share the links between nodes with writes. Those of over LargeWriteBytes are what fills a link,
-// so they are refused first: once it has LargeWriteWait to send.
+// so they are refused first: once it has LargeWriteWait to send. The size is low, since a batch is sent as single writes.
 const (
-	LargeWriteBytes = 16 << 10
+	LargeWriteBytes = 2 << 10
 	LargeWriteWait  = 250 * time.Millisecond
 )
 

@@ -285,6 +285,8 @@ type Error struct {
 	Version LSN    `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// Something is left out for its size: the record, if there is a version without one, or else some of `others`.
 	Cut bool `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
+	// With CONDITION_FAILED, for a single write with if_absent: a token that covers the write of the record which is there.
+	Token string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
@@ -403,6 +405,13 @@ func (x *Error) GetCut() bool {
 		return x.Cut
 	}
 	return false
+}
+
+func (x *Error) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *Error) GetClusterTimeMs() int64 {
@@ -1436,7 +1445,9 @@ type ScanRequest struct {
 	// with many readers, as `ledgerline export` does. See journal/features/bulk-speed.md.
 	Bulk bool `protobuf:"varint,255,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	// The reply has, in place of rows, the latest changes of the segment. It is for `ledgerline export`.
-	Follow        *Follow `protobuf:"bytes,32,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow *Follow `protobuf:"bytes,32,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Native protocol only. Unless 0, an index shard stops early once it has checked so many rows, or its own limit.
+	MaxChecked    uint32 `protobuf:"varint,33,opt,name=max_checked,json=maxChecked,proto3" json:"max_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1606,13 @@ func (x *ScanRequest) GetFollow() *Follow {
 		return x.Follow
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetMaxChecked() uint32 {
+	if x != nil {
+		return x.MaxChecked
+	}
+	return 0
 }
 
 // Follow asks for changes that the shards' leaders keep only in memory, and only while somebody asks. If some are gone,
@@ -1954,7 +1972,9 @@ type ScanReply struct {
 	// Only if they were asked for. The keys of the last may go on in the first of the next page.
 	Duplicates []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// Only if it was asked for.
-	Followed      *Followed `protobuf:"bytes,24,opt,name=followed,proto3" json:"followed,omitempty"`
+	Followed *Followed `protobuf:"bytes,24,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
+	Inexact       bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2077,13 @@ func (x *ScanReply) GetFollowed() *Followed {
 		return x.Followed
 	}
 	return nil
+}
+
+func (x *ScanReply) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -2326,7 +2353,9 @@ type QueryReply struct {
 	// As the cursor of the same query, this gives the page before, with its rows in the same order. Empty on the first.
 	PreviousCursor string `protobuf:"bytes,275,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
 	// By so much the shard's memory fell short of `look_back_ms`.
-	ForgottenMs   uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
+	Inexact       bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2422,6 +2451,13 @@ func (x *QueryReply) GetForgottenMs() uint32 {
 		return x.ForgottenMs
 	}
 	return 0
+}
+
+func (x *QueryReply) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -2810,7 +2846,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xc9\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xdf\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2824,7 +2860,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06record\x18\t \x01(\fR\x06record\x12!\n" +
 	"\aversion\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x10\n" +
-	"\x03cut\x18\v \x01(\bR\x03cut\x12&\n" +
+	"\x03cut\x18\v \x01(\bR\x03cut\x12\x14\n" +
+	"\x05token\x18\f \x01(\tR\x05token\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
 	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
 	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\x12\x15\n" +
@@ -2950,7 +2987,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x92\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xb3\x04\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2972,7 +3009,9 @@ const file_api_data_proto_rawDesc = "" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
 	"duplicates\x12\x13\n" +
 	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\x12-\n" +
-	"\x06follow\x18  \x01(\v2\x15.ledgerline.v1.FollowR\x06follow\"v\n" +
+	"\x06follow\x18  \x01(\v2\x15.ledgerline.v1.FollowR\x06follow\x12\x1f\n" +
+	"\vmax_checked\x18! \x01(\rR\n" +
+	"maxChecked\"v\n" +
 	"\x06Follow\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x06R\x06reader\x121\n" +
@@ -2995,7 +3034,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xeb\x02\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\x85\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -3008,7 +3047,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
 	"duplicates\x123\n" +
-	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowedB\t\n" +
+	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowed\x12\x18\n" +
+	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
 	"\a_lag_ms\"\x87\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
@@ -3035,7 +3075,7 @@ const file_api_data_proto_rawDesc = "" +
 	"lookBackMs\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xaa\x02\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xc4\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -3046,7 +3086,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
 	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursor\x12!\n" +
-	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMsB\t\n" +
+	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x18\n" +
+	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
 	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +

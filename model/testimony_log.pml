@@ -7,7 +7,7 @@
  * A commit has a mutation for the index only while the shard knows the build. A value from before the build is not at
  * stake, since the build's scan brings it.
  *
- * The replica must also testify whenever it would have, had it applied the whole log.
+ * The replica must also testify whenever it would have, had it applied the whole log, and if the build has yet to begin.
  * Each -DNO_* removes one rule, and must fail.
  */
 mtype = { takes, adds, removes, repeats, fences, olderWithBuild, olderWithout };
@@ -18,13 +18,17 @@ bool atStake;  /* the value may have been taken since the build began, here or a
 
 /* What the replica makes of its state and of the commands after that. */
 bool knowsBuild, named, silent;
+bool childrenAsked;  /* they then name what was taken there */
+
+/* The asker may know a later version than the log's, in which the build is under way, unless the log has removed it. */
+#define laterVersionBuilds (!began || building)
 
 inline apply() {
   if
   :: command == takes -> atStake = atStake || began
   :: command == adds -> began = true; building = true
   :: command == removes -> building = false
-  :: command == fences -> fenced = true; atStake = true
+  :: command == fences -> fenced = true; atStake = atStake || !childrenAsked
   :: else
   fi
 }
@@ -39,7 +43,7 @@ inline read() {
   :: command == removes -> silent = true
 #endif
 #ifndef NO_RANGE_CHECK
-  :: command == fences -> silent = true
+  :: command == fences -> silent = silent || !childrenAsked
 #endif
 #ifdef NO_VERSION_CHECK
   :: command == olderWithBuild -> knowsBuild = true
@@ -52,6 +56,10 @@ init {
   mtype command;
   byte length, applied;
   select (applied : 0 .. 5);
+  if
+  :: childrenAsked = true
+  :: skip
+  fi;
   do
   :: length < 5 ->
      if
@@ -67,15 +75,15 @@ init {
      apply();
      named = named || command == takes && building;
      if
-     :: length <= applied -> knowsBuild = building; silent = fenced; named = named && building
+     :: length <= applied -> knowsBuild = building; silent = fenced && !childrenAsked; named = named && building
      :: else -> read()
      fi;
 #ifdef NO_BUILD_CHECK
      knowsBuild = true;
 #endif
      if
-     :: knowsBuild && !silent -> assert(named || !atStake)
-     :: else -> assert(!building || fenced)
+     :: (knowsBuild || laterVersionBuilds) && !silent -> assert(named || !atStake)
+     :: else -> assert(began && !building || fenced && !childrenAsked)
      fi
   :: else -> break
   od

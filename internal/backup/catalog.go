@@ -21,7 +21,7 @@ var errCatalogChanged = errors.New("the tables keep changing before the backup c
 // wanted returns the tables that serve, and the dropped ones whose last writes the backup has yet to get.
 func (b *Backup) wanted(view *topology.View) []*api.Table {
 	return slices.DeleteFunc(view.TablesWithDropped(), func(t *api.Table) bool {
-		return t.Restoring || topology.Discarded(t) || t.Dropping && (!b.isHeld(t) || b.hasEnd(t))
+		return t.Restoring || topology.Discarded(t) || t.Dropping && (!isHeld(t, b.id) || b.hasEnd(t))
 	})
 }
 
@@ -154,6 +154,12 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 		}
 		// The shards' clocks may be ahead of the catalog's, and the copy's last moment must have every write.
 		endUs := max(min(t.listed.DroppedUs, cutUs-1), t.LastUs, t.FromUs, m.PrunedUs)
+		// An earlier copy may have been cut just after the drop. It may be damaged, so this one must outlast it.
+		for _, c := range m.Copies {
+			if c.TableID == t.TableID && c != t.Copy {
+				endUs = max(endUs, c.ThroughUs+1)
+			}
+		}
 		t.Extend(endUs, t.definitions)
 		t.DroppedUs, t.Cursors = t.listed.DroppedUs, nil
 		for _, c := range m.Copies {
@@ -169,7 +175,7 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 func (b *Backup) releaseDropped(ctx context.Context, view *topology.View) {
 	var ends []*api.SetChanges
 	for _, t := range view.TablesWithDropped() {
-		for _, id := range []uint64{b.id, b.followerID()} {
+		for _, id := range []uint64{b.id, followerID(b.id)} {
 			if b.hasEnd(t) && holdOf(t.Backups, id) != nil {
 				ends = append(ends, &api.SetChanges{Table: t.Name, TableId: t.Id, Backup: id})
 			}

@@ -79,7 +79,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 	}
 	command := schema.Hash(fmt.Appendf(nil, "%d %q %q", r.At.UnixMicro(), slices.Sorted(slices.Values(r.Tables)), r.As))
 	var copies []*archive.Copy
-	if r.atUs, copies, err = m.Choose(r.store, cmp.Or(r.atUs, r.moment(view, m.ID, command)), r.Tables); err != nil {
+	if r.atUs, copies, err = r.choose(m, cmp.Or(r.atUs, r.moment(view, m.ID, command))); err != nil {
 		return nil, err
 	}
 	r.result = Restored{At: time.UnixMicro(r.atUs).UTC()}
@@ -125,6 +125,13 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 	return targets, nil
 }
 
+func (r *restore) choose(m *archive.Manifest, atUs int64) (int64, []*archive.Copy, error) {
+	if r.At.IsZero() {
+		return m.ChooseEnds(r.store, atUs, r.Tables)
+	}
+	return m.Choose(r.store, atUs, r.Tables)
+}
+
 func taken(t *api.Table) error {
 	state := ""
 	if t.Restoring {
@@ -156,12 +163,15 @@ func (r *restore) warn(format string, args ...any) {
 // warnOfLastWrites is for whoever asks for the end of a dropped table, and gets less.
 func (r *restore) warnOfLastWrites(c *archive.Copy, m *archive.Manifest, view *topology.View) {
 	switch kept := view.Table(c.TableID); {
-	case c.DroppedUs != 0 || !r.At.IsZero():
-	case m.Cluster == view.Cluster && kept.GetDropping() && holdOf(kept.Backups, m.ID) != nil:
+	case c.DroppedUs != 0 || !r.At.IsZero() && r.atUs < c.ThroughUs:
+	case m.Cluster == view.Cluster && kept.GetDropping() && isHeld(kept, m.ID):
 		r.warn("table %s was dropped after the backup's last cut, and the cluster still has any writes in between; "+
 			"to get them, run `ledgerline backup` and then restore again", c.Table)
 	case c.GoneUs != 0:
 		r.warn("table %s was dropped while the backup did not hold it, so any writes after this moment are missing", c.Table)
+		if len(r.Tables) > 1 && r.At.IsZero() {
+			r.warn("the other tables end at that moment too; for their later writes, restore them without %s", c.Table)
+		}
 	}
 }
 
@@ -266,6 +276,9 @@ func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *
 	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
 	if int(d.Replicas) <= len(active) {
 		create.Replicas = d.Replicas
+	} else {
+		r.warn("table %s had %d replicas, for which this cluster has too few nodes; add some, and run `ledgerline replicas set %s %d`",
+			t.name, d.Replicas, t.name, d.Replicas)
 	}
 	for _, x := range d.LocalIndexes {
 		create.Indexes = append(create.Indexes, &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition})

@@ -427,6 +427,60 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An UnmarshalJSON method could no longer read `$bytes` itself](bug-method-that-reads-bytes-itself.md)
 - [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)
 - [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)
-- [Updates before a power cut stop all sign-ups (open)](bug-updates-before-a-power-cut-stop-sign-ups.md)
+- [Updates before a power cut stop all sign-ups](bug-updates-before-a-power-cut-stop-sign-ups.md)
 - [Batches of middling records collapse full links (open)](bug-middling-writes-collapse-full-links.md)
 - [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)
+- [A restore of two dropped tables lacked the last writes of the second](bug-restore-of-two-dropped-tables.md)
+- [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)
+- [A failed `BatchWriteItem` had made its other writes](bug-failed-batch-has-made-its-other-writes.md)
+- [`ItemCount` was always 0](bug-item-count-is-always-0.md)
+- [`UpdateTable` was left half made when its caller hung up](bug-update-table-is-left-half-made.md)
+- [Our own drop ignored deletion protection](bug-native-drop-ignores-deletion-protection.md)
+- [A long filter and one large item failed a whole `Scan`](bug-long-filter-fails-a-scan.md)
+- [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
+- [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
+- [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
+- [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
+- [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
+- [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
+- [A restore did not say that a stopped follower had writes left to fetch](bug-no-warning-of-a-followers-writes.md)
+- [Commands ignored a signal while their pipe was stalled](bug-signal-beside-a-stalled-pipe.md)
+- [A count during an upgrade looked exact](bug-count-in-an-upgrade-looks-exact.md)
+- [A list of partial transactions looked complete](bug-list-of-partial-transactions-looks-complete.md)
+- [A list of duplicates could have a holder twice](bug-duplicate-lists-a-holder-twice.md)
+- [Results never expired while leaders changed more than once a minute](bug-results-never-expire-under-short-terms.md)
+- [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
+- [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
+- [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
+- [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
+- [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)
+- [A watch hardly advanced on a slow link](bug-watch-never-catches-up-on-a-slow-link.md)
+- [A backup with an emptied file said that it was complete](bug-short-file-passes-for-stored.md)
+- [A dropped table was let go though its copy lacked a file](bug-dropped-table-released-unchecked.md)
+- [A restored table lacked settings, in silence](bug-settings-lost-by-a-restore.md)
+- [DynamoDB's conditions took an absent attribute for null](bug-dynamodb-takes-absent-for-null.md)
+- [A retry across the rise of the format denied its write](bug-retry-has-another-form.md)
+- [A load balancer's copy of `DeleteItem` took a later item](bug-resent-delete-takes-a-later-item.md)
+- [A list of duplicates lacked or repeated a key](bug-page-of-duplicates-parts-a-value.md)
+- [An index on a list's item was taken for a table of DynamoDB's protocol](bug-list-item-index-on-a-dynamodb-table.md)
+- [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
+- [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
+- [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
+- [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)
+- [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
+- [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
+- [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
+- [The checker never ended after nine open appends to one list](bug-checker-tries-every-order.md)
+- [Duplicates were never listed between distant nodes](bug-duplicates-between-distant-nodes.md)
+- [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
+- [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
+- [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
+- [A dropped voter that rebooted waited for a learner](bug-dropped-voter-waits-for-a-learner.md)
+- [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
+- [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
+- [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)
+- [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)
+- [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)
+- [A node that had been paused spun on a timer](bug-paused-node-spins.md)
+- [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)

@@ -3,8 +3,10 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,7 +57,12 @@ func TestRuns(t *testing.T) {
 	r.check(open(place, backup.Options{}).Release(ctx))
 	_, err := table.Put(ctx, account{9, "last@accounts", "last"})
 	want := r.read("accounts")
-	r.check(errors.Join(err, table.Drop(ctx), b.Cut(ctx)))
+	r.check(errors.Join(err, table.Drop(ctx)))
+	early, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "early"})
+	if err != nil || !strings.Contains(fmt.Sprint(early.Warnings), "the cluster still has any writes") {
+		t.Errorf("before the follower's next cut, a restore gave %q and %v", early.Warnings, err)
+	}
+	r.check(b.Cut(ctx))
 	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}}))
 	r.has("accounts", want)
 }
@@ -65,5 +72,16 @@ func TestTheLatestTableOfANameIsChosenWhicheverWasCopiedLast(t *testing.T) {
 	m := &archive.Manifest{ThroughUs: 9, Copies: []*archive.Copy{live, dropped}}
 	if _, chosen, err := m.Choose(nil, 0, []string{"t"}); err != nil || chosen[0] != live {
 		t.Errorf("it chose the dropped table, or failed: %v", err)
+	}
+}
+
+func TestAnEarlierTableOfANameDoesNotStandInForTheLatest(t *testing.T) {
+	m := &archive.Manifest{ThroughUs: 9, Copies: []*archive.Copy{
+		{Table: "t", FromUs: 1, ThroughUs: 2, DroppedUs: 2},
+		{Table: "u", FromUs: 1, ThroughUs: 4, GoneUs: 6},
+		{Table: "t", FromUs: 6, ThroughUs: 8, DroppedUs: 8},
+	}}
+	if atUs, _, err := m.ChooseEnds(nil, 0, []string{"t", "u"}); err == nil {
+		t.Errorf("it chose the moment %d, at which there was no table t", atUs)
 	}
 }

@@ -24,6 +24,9 @@ import (
 
 const pageBytes = 1 << 20
 
+// A long filter may pass over its rows many times, so it takes turns as if they were larger.
+const filterBytesPerPass = 64
+
 // paging is what Query and Scan share.
 type paging struct {
 	onTable
@@ -124,11 +127,15 @@ func (r *reading) local() bool { return r.index != nil && r.index.Definition.Loc
 func (r *reading) whole() bool { return r.local() || r.global() && r.looksBeyondKeys(r.filter) }
 
 func (r *reading) looksBeyondKeys(c *api.Condition) bool {
+	exact := r.keys
+	if r.index.Definition.CaseInsensitive { // The entry's key has the spelling of the record's key alone.
+		exact = r.keys[1:]
+	}
 	var beyond func(o *api.Operand) bool
 	beyond = func(o *api.Operand) bool {
 		isKey := func(k keySchema) bool { return len(o.Path.Steps) == 1 && k.has(o.Path.Steps[0].Name) }
 		// Of a list, only the one element is in the entry's key.
-		inKey := o.Path == nil || slices.ContainsFunc(r.keys, isKey) && o.Path.Steps[0].Name != r.index.Definition.Each
+		inKey := o.Path == nil || slices.ContainsFunc(exact, isKey) && o.Path.Steps[0].Name != r.index.Definition.Each
 		return !inKey || slices.ContainsFunc(o.Operands, beyond)
 	}
 	return slices.ContainsFunc(c.GetOperands(), beyond) || slices.ContainsFunc(c.GetTerms(), r.looksBeyondKeys)
@@ -233,7 +240,11 @@ func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 			pg.lag = part.lag
 		}
 		var full bool
-		c.turns.Do(sizeOf(part.records), func() { full, err = pg.add(r, part.records, limit) })
+		size := sizeOf(part.records) * (1 + r.filter.SizeVT()/filterBytesPerPass)
+		if r.filter != nil {
+			pg.evaluator.Pause = func() { c.turns.Yield(size) }
+		}
+		c.turns.Do(size, func() { full, err = pg.add(r, part.records, limit) })
 		if full || err != nil {
 			return pg, err
 		}
@@ -299,7 +310,7 @@ func cursorIn(place record.Doc) []byte {
 
 // placeOf returns a row's key and indexed attributes. An index takes a name with a dot for a path, so those may be nested.
 func (r *reading) placeOf(row record.Doc) (place record.Doc) {
-	if cursorIn(row) != nil {
+	if len(row) == 0 || cursorIn(row) != nil {
 		return row
 	}
 	for _, k := range r.keys {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -14,10 +15,15 @@ const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
-	defer w.restorePulls()
+	copies := w.watchCopies()
+	if w.resharding != nil {
+		w.resharding.watch = copies
+	}
+	// While clients write, a single look may meet the mark of a write under way, and each step brings shards that have no leader yet.
+	var onlyCopyingAt time.Duration
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
-		problem := w.problem(reports)
+		problem := w.problem(reports, func(*api.Table) bool { return false })
 		if problem == "" {
 			return true
 		}
@@ -31,14 +37,18 @@ func (w *world) settle(when string) bool {
 			}
 			problem = cmp.Or(refusal, problem)
 			w.mendDuplicates()
+			w.renewRetired()
 			w.settleDisputes(reports)
 		}
-		if w.now > deadline-settleTimeout+smallPullsLast {
-			w.enlargePulls()
+		unexcused := w.problem(reports, copies.excuses)
+		if unexcused == "" {
+			onlyCopyingAt = w.now
+		} else if onlyCopyingAt > deadline {
+			problem = unexcused
 		}
-		if w.now > deadline {
+		if w.now > max(deadline, onlyCopyingAt+copyGrace) {
 			w.tellReplicas(reports)
-			w.fail("the cluster does not settle %s: %s", when, problem)
+			w.fail("the cluster does not settle %s: %s%s", when, problem, copies.stalls())
 		}
 	}
 	return false
@@ -81,8 +91,8 @@ func (w *world) reports() (all []*wire.Report) {
 	return all
 }
 
-// problem names one thing that is amiss, if there is any.
-func (w *world) problem(reports []*wire.Report) string {
+// problem names one thing that is amiss, if there is any, other than the resharding of a table that is excused.
+func (w *world) problem(reports []*wire.Report, excused func(*api.Table) bool) string {
 	if w.now < w.stalledUntil {
 		return "links are still stalled"
 	}
@@ -107,12 +117,15 @@ func (w *world) problem(reports []*wire.Report) string {
 		if t.Dropping {
 			return fmt.Sprintf("table %s is being dropped", t.Name)
 		}
-		if problem := w.reshardProblem(t); problem != "" {
+		if problem := w.reshardProblem(t); problem != "" && !excused(t) {
 			return problem
 		}
 		for _, x := range t.Indexes {
 			if x.State != api.Index_READY && x.State != api.Index_FAILED {
 				return fmt.Sprintf("index %s is %v", x.Name, x.State)
+			}
+			if topology.AwaitsMending(x) {
+				return fmt.Sprintf("index %s has duplicates", x.Name)
 			}
 			if x.Replaces != 0 || x.State == api.Index_READY && x.WantedShards != 0 {
 				return fmt.Sprintf("index %s is being resharded", x.Name)

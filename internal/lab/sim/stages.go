@@ -87,10 +87,14 @@ func (w *watched) noteParent(table *api.Table) {
 // noteFill is called as the first replica of a child logs a pull. Once it serves, it is held to all that its parents have promised.
 func (w *watched) noteFill(answer *wire.Pulled) {
 	t, view := w.truth, w.process.view
+	if r := w.process.resharding; r != nil && r.watch != nil {
+		r.watch.notePull(w.id, answer)
+	}
 	if answer.To == nil {
 		t.finals = nil
 	} else if answer.To.Final != nil {
 		t.finals = append(t.finals, answer.To.Final.Table.CloneVT())
+		t.inheritedFloorUs = max(t.inheritedFloorUs, answer.To.Final.Captured.GetFloorUs())
 	}
 	step := topology.ChildIn(view.Table(view.Shard(w.id).GetTable()), w.id)
 	if step == nil {

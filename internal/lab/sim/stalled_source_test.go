@@ -2,12 +2,14 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -179,6 +181,53 @@ func TestSignUpsGoOnBesideAnUndecidedTransactionAndTakeNoneOfItsValues(t *testin
 		}
 		w.putBack(snapshots)
 		w.stallByPowerCut()
+		w.takesOnlyNewValues()
+	}
+}
+
+// Megabytes of another index's entries come between the unique index's checkpoint and the sign-up that it forgets.
+func TestSignUpsGoOnThoughATestimonyTakesSeveralParts(t *testing.T) {
+	t.Parallel()
+	w := newSignUps(t, 1)
+	byCity := &api.IndexDefinition{Partition: []string{"city"}, Include: []string{"bio"}, Shards: 1}
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{
+		CreateIndex: &api.CreateIndex{Name: &api.IndexName{Table: users, Index: "by_city"}, Definition: byCity},
+	}}, func() {})
+	w.await("the index", func() bool { return w.altering == 0 })
+	w.rest()
+	snapshots, c := w.copyDisks(w.index), w.newClient("client")
+	for city := range int64(20) {
+		profile, done := fields{"city": city, "bio": strings.Repeat("x", 300_000)}, false
+		c.write(w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": w.first}, profile), func(*api.WriteReply) { done = true })
+		w.await("the update", func() bool { return done })
+	}
+	w.signsUp(w.first, "ada")
+	w.sleep(1200 * time.Millisecond)
+	w.putBack(snapshots)
+	w.stallByPowerCut()
+	w.takesOnlyNewValues()
+}
+
+// The parent of a split stalls just after its cutover. With the last seed the index also returns on snapshots from before
+// that, and so has forgotten a sign-up at a child. With the others, such snapshots would have the index rebuilt.
+func TestSignUpsGoOnBesideAParentThatStallsAtItsCutover(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		w := newSignUps(t, seed)
+		if seed < 3 {
+			w.signsUp(w.first, "ada")
+		}
+		step := func() *api.ReshardStep { return topology.ParentIn(w.view.TableNamed(users), w.shardOf(w.first)) }
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: users, Shards: 18}}}, nil)
+		w.await("the step", func() bool { return step() != nil })
+		snapshots := w.copyDisks(w.index)
+		w.await("its cutover", func() bool { return step().GetCutover() != 0 })
+		if seed == 3 {
+			w.signsUp(w.first, "ada")
+			w.putBack(snapshots)
+		}
+		w.stallByPowerCut()
+		w.table = w.view.TableNamed(users)
 		w.takesOnlyNewValues()
 	}
 }

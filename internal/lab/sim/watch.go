@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type truth struct {
 	// finals are the definitions in the last answers that a child has had. Once it serves, it has ancestors.
 	finals    []*api.Table
 	ancestors []api.ShardID
+	// Its parents had dropped changes of the feed up to this time, some of them after it had copied those.
+	inheritedFloorUs int64
 	leases
 }
 
@@ -67,7 +70,7 @@ type lastWrite struct {
 }
 
 func newTruth() *truth {
-	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}, hides: map[api.ShardID][]api.LSN{}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -111,7 +114,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
 		if r := p.resharding; r != nil {
-			options.PullRows, options.MinDirtyCommits = r.rowsPerPull(), r.dirtyCommits
+			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
 		}
 		w.Machine = base.Open(id, space, state, options)
 	case api.Shard_INDEX:
@@ -205,15 +208,14 @@ func (w *watched) Rows() uint64 {
 	return 0
 }
 
-func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
 	machine, can := w.Machine.(shard.Testifier)
 	if !can {
-		return nil, false
+		return nil
 	}
-	for i, command := range unapplied {
-		unapplied[i] = bytes.TrimSuffix(command, nextField)
-	}
-	return machine.Testify(to, question, unapplied)
+	return machine.Testify(to, question, func(yield func([]byte) bool) {
+		unapplied(func(command []byte) bool { return yield(bytes.TrimSuffix(command, nextField)) })
+	})
 }
 
 func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {

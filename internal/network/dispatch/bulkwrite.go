@@ -21,6 +21,8 @@ import (
 const (
 	// So many groups are under way at once, and so many single writes.
 	bulkGroups, bulkSingles = 96, 1024
+	// A client begins with so many groups at once, and keeps to that on a slow link. More would time out together.
+	leastBulkGroups = groupsPerShard + 1
 	// No shard has more groups under way than this. Further ones would only wait there, and use up their time.
 	groupsPerShard = 4
 )
@@ -58,9 +60,8 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	groups, alone := b.group()
 	for _, g := range groups {
 		calls.Go(func() error {
-			if g.slots <- struct{}{}; !b.stopped() {
-				b.sendGroup(ctx, g)
-			}
+			g.slots <- struct{}{}
+			b.whenLinkHasRoom(ctx, g.bytes, func() error { return b.sendGroup(ctx, g) })
 			<-g.slots
 			return nil
 		})
@@ -69,14 +70,31 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	calls.SetLimit(bulkSingles)
 	for _, at := range alone {
 		calls.Go(func() error {
-			if !b.stopped() {
-				b.sendSingle(ctx, at, writes[at])
-			}
+			b.whenLinkHasRoom(ctx, writes[at].SizeVT(), func() error { return b.sendAlone(ctx, at) })
 			return nil
 		})
 	}
 	_ = calls.Wait()
 	return b.results
+}
+
+// whenLinkHasRoom calls send, which sends so many bytes and reports whether that has failed.
+func (b *bulkWriter) whenLinkHasRoom(ctx context.Context, bytes int, send func() error) {
+	send = sync.OnceValue(send)
+	_ = b.groups.DoHeavy(ctx, 1+(bytes-1)/api.MaxBulkBytes, func(context.Context) error { return send() })
+	_ = send() // If the caller has left during the wait for room, the writes get that as their results.
+}
+
+// sendAlone takes a write that suits no group, and returns an error if no shard has answered it.
+func (b *bulkWriter) sendAlone(ctx context.Context, at int) error {
+	if b.stopped() {
+		return nil
+	}
+	b.sendSingle(ctx, at, b.writes[at])
+	if err := b.results[at].Error; err.GetCode() == api.Error_UNAVAILABLE || err.GetCode() == api.Error_OUTCOME_UNKNOWN {
+		return err
+	}
+	return nil
 }
 
 // group returns the groups in an order in which the shards take turns, and the places of the writes that suit none.
@@ -114,7 +132,11 @@ func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 	return groups, alone
 }
 
-func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
+// sendGroup gives each write its result, and returns why the group's own call has failed, if it has.
+func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) error {
+	if b.stopped() {
+		return nil
+	}
 	req, now := &api.BulkWriteRequest{Writes: make([]*api.WriteRequest, len(g.places))}, b.TimeForIDs()
 	for i, at := range g.places {
 		if req.Writes[i] = b.writes[at]; len(req.Writes[i].RequestId) == 0 {
@@ -144,6 +166,7 @@ func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
 			retries.Go(func() { b.sendSingle(ctx, at, b.writes[at]) })
 		}
 	}
+	return err
 }
 
 // call sends a group. A busy shard may not get round to it in time. If other groups have been answered meanwhile the

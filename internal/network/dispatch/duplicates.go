@@ -39,7 +39,8 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 	h, began := &search{scan: s, decided: s.at.after, keysLeft: s.rows, bytesLeft: s.bytes}, s.at.after
 	s.rows, s.bytes = schema.MaxLimit, schema.MaxPageBytes
 	for !h.filled() && !s.page.StoppedEarly {
-		switch ended, err := h.readOn(b.context()); {
+		ended, err := h.readOn(b.context(), b.searchedEnough)
+		switch b.advanced = !bytes.Equal(h.decided, began); {
 		case errors.Is(err, errResharded):
 			s.parts = nil
 		case err != nil && !b.mayStopEarly():
@@ -49,7 +50,6 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 		case ended:
 			return s.page, nil
 		default:
-			b.advanced = !bytes.Equal(h.decided, began)
 			// The rest of a value that has been listed in part belongs to another page, since its rows may move meanwhile.
 			s.page.StoppedEarly = b.advanced && !h.filled() && (b.searchedEnough() || !s.order.EndsValue(h.decided))
 		}
@@ -62,7 +62,8 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 func (h *search) filled() bool { return h.keysLeft <= 0 || h.bytesLeft <= 0 }
 
 // readOn lists the shared values of one reading, and reports whether they were the last.
-func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
+// To confirm them takes many round trips, so it may end after some, once that is enough.
+func (h *search) readOn(ctx context.Context, enough func() bool) (ended bool, _ error) {
 	if h.parts == nil {
 		if err := h.divide(ctx); err != nil {
 			return false, err
@@ -91,6 +92,10 @@ func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
 				return false, nil
 			}
 		}
+		if last := some[len(some)-1]; last != doubtful[len(doubtful)-1] && enough() {
+			h.decided = schema.EndOfValue(last.value)
+			return false, nil
+		}
 	}
 	switch h.at.after, h.lone = horizon, (holders{}); {
 	case unfinished && !values[0].shared:
@@ -106,16 +111,17 @@ func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
 
 // group sorts a reading's rows by value, with each record once.
 func (h *search) group(rows []scanRow) (values []*holders) {
+	met := map[string]bool{} // the records of the last value
 	if len(h.lone.rows) > 0 {
-		values = append(values, new(h.lone))
+		values, met[string(h.order.RecordKey(h.lone.rows[0]))] = append(values, new(h.lone)), true
 	}
 	for _, row := range rows {
 		if value := h.order.ValueOf(row.key); len(values) == 0 || !bytes.Equal(values[len(values)-1].value, value) {
 			values = append(values, &holders{value: value, shared: bytes.HasPrefix(h.decided, value)})
+			clear(met)
 		}
-		v := values[len(values)-1]
-		if len(v.rows) == 0 || !bytes.Equal(h.order.RecordKey(v.rows[0]), h.order.RecordKey(row.key)) {
-			v.rows = append(v.rows, row.key)
+		if v, key := values[len(values)-1], string(h.order.RecordKey(row.key)); !met[key] {
+			v.rows, met[key] = append(v.rows, row.key), true
 		}
 	}
 	return values
@@ -147,8 +153,19 @@ func (h *search) confirm(ctx context.Context, v *holders) error {
 
 func (h *search) keyOf(row []byte) []byte { return keys.Document(h.table.Key, h.order.RecordKey(row)) }
 
+func (h *search) hasRoomFor(v *holders) bool {
+	size := 0
+	for _, row := range v.rows {
+		size += len(h.keyOf(row))
+	}
+	return len(v.rows) <= h.keysLeft && size <= h.bytesLeft
+}
+
 // list adds a value's keys to the page, and reports whether there was room for all.
 func (h *search) list(v *holders, unfinished bool) bool {
+	if len(h.page.Duplicates) > 0 && (unfinished || !h.hasRoomFor(v)) {
+		h.keysLeft = 0 // Its rows could move between two pages, so it begins the next, which may hold them all.
+	}
 	if h.filled() {
 		return false
 	}

@@ -2,6 +2,8 @@ package base
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -11,46 +13,63 @@ import (
 
 // Testify makes a base shard a shard.Testifier. See index/unique/stalled.go for its use.
 // model/testimony_log.pml checks which definitions it may read past.
-func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
 	b, feed := m.build(q.Build), &wire.Feed{}
-	if m.fenced {
-		return nil, false
+	if m.fenced && !m.leavesRecordsInSight(m.table, q) {
+		return nil
 	}
 	if b != nil {
 		feed = m.feed(b, to, q.Checkpoint, maxBytesRead)
 	}
-	if feed.Trimmed || feed.More {
-		return nil, false
+	if feed.Trimmed {
+		return nil
 	}
 	knowsBuild, version := b != nil, m.table.GetVersion()
-	list := func(mutations []*wire.Mutation) { values = appendTaken(values, mutations, to) }
+	said := &wire.Testimony{}
+	list := func(mutations []*wire.Mutation) { said.Values = appendTaken(said.Values, mutations, to) }
 	list(feed.Mutations)
+	if feed.More { // Whatever is applied before the next question comes after this part, so the last part misses nothing.
+		said.MoreAfter = feed.Through
+		return said
+	}
 	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
 		list(branch.Change.Mutations)
 	}
-	for _, command := range unapplied {
+	for command := range unapplied {
 		var c wire.BaseCommand
 		// A power cut can set the applied state back to before a recent definition. That changes no record, and every
 		// change from the build's start on has its mutations. So the testimony is the same as if it had been applied.
-		if wire.MustDecode(&c, command); m.stillServesBy(c.Define) {
+		if wire.MustDecode(&c, command); m.leavesRecordsInSight(c.Define, q) {
 			if c.Define.Version > version {
 				hasBuild := kept(topology.Build(c.Define, q.Build))
 				if knowsBuild && !hasBuild {
-					return nil, false
+					return nil
 				}
 				knowsBuild, version = hasBuild, c.Define.Version
 			}
 			continue
 		}
-		// Any other kind of command, such as a fence, may lead to values that this log does not show.
-		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !isUpkeep(&c) {
-			return nil, false
+		if c.Fill != nil { // A child takes the oldest of its parents' last definitions.
+			if last := c.Fill.GetTo().GetFinal().GetTable(); last != nil && (version == 0 || last.Version < version) {
+				knowsBuild, version = kept(topology.Build(last, q.Build)), last.Version
+			}
+			continue
+		}
+		// Any other kind of command, such as an unforeseen fence, may lead to values that this log does not show. A load comes
+		// before the table's first build.
+		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !c.Reconciled && c.Load == nil && !isUpkeep(&c) {
+			return nil
 		}
 		list(c.Commit.GetMutations())
 		list(c.Txn.GetPrepare().GetChange().GetMutations())
 		list(c.Txn.GetCommit().GetChange().GetMutations())
 	}
-	return values, knowsBuild
+	// A build is removed for good. So a log that lacks one which a later version has is from before it began, and the
+	// build's scan will bring its values. A log without any definition has taken no write.
+	if !knowsBuild && version >= max(q.BuildingIn, 1) {
+		return nil
+	}
+	return said
 }
 
 // listAttempts answers at once with the values that the attempts under way have claimed at the asking index shard.
@@ -75,9 +94,12 @@ func appendTaken(values [][]byte, mutations []*wire.Mutation, index api.ShardID)
 	return values
 }
 
-// stillServesBy reports whether a definition, which may be nil, leaves this shard its records.
-func (m *machine) stillServesBy(table *api.Table) bool {
-	return table != nil && !table.Dropping && topology.Has(table.Ranges, m.id)
+// leavesRecordsInSight reports whether a definition, which may be nil, leaves this shard its records, or gives them to
+// children that are asked too.
+func (m *machine) leavesRecordsInSight(table *api.Table, q *wire.Testify) bool {
+	children := topology.ParentIn(table, m.id).GetChildren()
+	asked := len(children) > 0 && slices.EqualFunc(children, q.Children, (*api.Range).EqualVT)
+	return table != nil && !table.Dropping && (topology.Has(table.Ranges, m.id) || asked)
 }
 
 // isUpkeep reports whether a command changes no record, and nothing that a request is judged by.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 func TestAChangeForOneTableNeverReachesTheNextOfItsName(t *testing.T) {
@@ -44,6 +45,33 @@ func TestOnlyTheIndexesThatComeWithATableAreMarkedSo(t *testing.T) {
 	for _, x := range w.orders().Indexes {
 		if x.WithTable != (x.Name == "first") {
 			t.Errorf("whether %s came with its table is given as %v", x.Name, x.WithTable)
+		}
+	}
+}
+
+func TestAProtectedTableIsNotDropped(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createTable("orders", 2))
+	protect := func(value string) {
+		labels := &api.SetLabels{Table: "orders", Set: []*api.Label{{Name: schema.ProtectionLabel, Value: value}}}
+		w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_SetLabels{SetLabels: labels}}))
+	}
+	protect("true")
+	w.refused(w.ask(w.dropTable("orders")).Error, api.Error_INVALID)
+	protect("false")
+	w.do(w.dropTable("orders"))
+}
+
+func TestOnlyAnIndexOfPlainNamesMayLookLikeOneOnAListsItem(t *testing.T) {
+	w := newWorld(t, 3)
+	create := w.createTable("orders", 2)
+	create.GetAlter().GetCreateTable().NarrowNumbers = true
+	w.do(create)
+	for _, plain := range []bool{false, true} {
+		index := w.createIndex(false)
+		index.GetAlter().GetCreateIndex().Definition = &api.IndexDefinition{Partition: []string{"emails[0]"}, PlainNames: plain, Shards: 1}
+		if err := w.ask(index).Error; (err == nil) != plain {
+			t.Errorf("with plain names %v it got %v", plain, err)
 		}
 	}
 }

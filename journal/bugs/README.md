@@ -484,3 +484,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)
 - [A node that had been paused spun on a timer](bug-paused-node-spins.md)
 - [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
+- [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)

@@ -254,8 +254,8 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 
 // dwell returns how long the shard may hold the call without that being a sign of trouble.
 func (k *call) dwell() time.Duration {
-	const largeBytes = 16 << 10
-	if k.request.Writes() && k.request.SizeVT() > largeBytes {
+	const slowBytes = 16 << 10
+	if k.request.Writes() && k.request.SizeVT() > slowBytes {
 		return 2 * time.Second // It is slow when the links are full, and each probe would send all of it twice more.
 	}
 	if k.request.BulkWrite.SizeVT() > api.MaxBulkBytes/8 {

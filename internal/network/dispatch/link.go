@@ -152,6 +152,10 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	return k.request.Id, nil
 }
 
+func (k *call) isLargeWrite() bool {
+	return k.request.Writes() && k.request.SizeVT() > drain.LargeWriteBytes
+}
+
 func (d *Dispatcher) linksFull(now time.Duration) bool {
 	return now < time.Duration(d.linksFullUntil.Load())
 }

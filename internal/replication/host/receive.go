@@ -86,7 +86,7 @@ func (w *worker) hangs() bool {
 
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
-	if w.host.linkWait(req.NextHop) > drain.LargeWriteWait && req.SizeVT() > drain.LargeWriteBytes {
+	if w.host.linkWait(req.NextHop) > drain.LargeWriteWait && (req.Writes() || req.Bulk()) && req.SizeVT() > drain.LargeWriteBytes {
 		return shard.Overloaded(rand.New(rand.NewPCG(req.Account, w.host.refused.Load())), "the link from node %d to node %d is full", cfg.Node, req.NextHop)
 	}
 	w.accounts.Arrived(req.Account)

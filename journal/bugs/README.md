@@ -485,3 +485,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A node that had been paused spun on a timer](bug-paused-node-spins.md)
 - [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
 - [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)
+- [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)

@@ -58,7 +58,8 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 		n.Log.Warn("this directory is a copy, so the node only catches up from the others; " +
 			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
 	} else if n.birthmark.Blind() {
-		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a restored copy would pass for the node's own disk")
+		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
+			"if it keeps times of writing, the directory counts as a copy after each reboot")
 	}
 	if rewritten {
 		return birthmark.ForgetWatermarks(dir)

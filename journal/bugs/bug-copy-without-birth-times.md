@@ -12,6 +12,9 @@ To refuse all such file systems, or to demand `adopt` after every power cut ther
 
 **Cost.** There, a change of owner during a power cut needs `adopt`, and a renewal takes three more syncs.
 
-**What is left.** A file system may lack change times too. A copy within it then reads exactly like the node's own disk after a power cut.
+**Where the change time is only that of writing,** a copy can keep it, and at first such copies passed too. Now the store is unproven at every start. The marker vouches for it after a restart, and after a reboot it catches up or needs `adopt`, which holds for one start.
+`TestAStoreWithOnlyWriteTimesNeedsAdoptingAfterEachPowerCut` failed before. The cost there is an operator after each power cut, and at each start of `dev`.
+
+**What is left.** A file system may have no times at all. The same rule would serve there, by one word in `makeTwin`, but for the test below. A copy within it then reads exactly like the node's own disk after a power cut.
 We first had the node refuse to start there. That broke `TestRealProcessesLosePower`, whose disk promises no more than POSIX does and has no times, and on which a cluster must heal unaided. So the node only warns, and `TestACopyIsNoticedWithoutAnyTimes` is expected to fail.
 With change times added to that disk for one run, the twins outlasted its power cuts.

@@ -7,7 +7,7 @@ We built version 0.1.0 from a fresh clone of cf448f15, and followed the document
 | What was wrong | How we knew | The fix | What holds it |
 |---|---|---|---|
 | The StatefulSet mounted a volume `data` that nothing declared. | A real API server of Kubernetes 1.34 refused it. The file has no fault that a schema would show. | A volume claim template | `TestTheStatefulSetDeclaresEveryVolumeThatItMounts` |
-| The Compose file could start only once. Its nodes wait for `init` to succeed, and `init` fails on a directory in use. | We ran the image's `init` a second time, and it exited with 1. | `init --if-new` | `TestTheComposeFilesInitSucceedsOnADirectoryInUse` |
+| The Compose file could start only once. Its nodes wait for `init` to succeed, and `init` fails on a directory in use. | We ran the image's `init` a second time, and it exited with 1. | `init --if-new` | `TestTheComposeFileBeginsAClusterOnlyWhenAsked` |
 | A sweep's CSV rows had one column more than the chart reads, since `update_account` became an operation. | By reading the code | The columns are listed by name. | No test |
 
 We could have let every repeated `init` succeed. But an operator who means to begin a new cluster must learn that the old one

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -59,5 +60,37 @@ func TestAStoreOnAFullDiskCanBeDisowned(t *testing.T) {
 	full.Store(false)
 	if _, err = datadir.Adopt(dir); err != nil || datadir.IsCopy(dir) {
 		t.Errorf("it cannot be adopted again: %v", err)
+	}
+}
+
+// A copy can keep all the times that such a file system has, so only the machine's memory or an operator can vouch for a store.
+func TestAStoreWithOnlyWriteTimesNeedsAdoptingAfterEachPowerCut(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3)
+	for _, disk := range h.disks {
+		disk.KeepWriteTimes()
+	}
+	h.open()
+	h.write(10)
+	h.restart(h.all...)
+	h.verify()
+	for range 2 {
+		h.write(10)
+		h.cut(h.all...)
+		for _, dir := range h.dirs {
+			if !datadir.IsCopy(dir) {
+				t.Fatal("a store passes for its node's own, though an old copy would look the same")
+			}
+			_, err := datadir.Adopt(dir)
+			must(t, err)
+		}
+		h.restart(h.all...)
+		h.verify()
+	}
+	for _, n := range h.Nodes() {
+		log, err := os.ReadFile(n.Log)
+		if must(t, err); strings.Contains(string(log), "this directory is a copy") {
+			t.Errorf("%s took itself for a copy after a mere restart, or after it was adopted", n.Name)
+		}
 	}
 }

@@ -28,6 +28,7 @@ type Fault func(call string) syscall.Errno
 type Disk struct {
 	fault Fault
 	dark  atomic.Bool
+	timed atomic.Bool
 
 	mu   sync.Mutex
 	root *inode
@@ -40,6 +41,7 @@ type inode struct {
 	path          string
 	names, stored map[string]*inode
 
+	writtenAt  uint64 // in seconds
 	data       []byte
 	storedSize int
 	// dirty and dropped hold, by page, what the disk has instead of data. No sync writes a dropped page.
@@ -62,6 +64,9 @@ func New(fault Fault) *Disk { return &Disk{fault: fault, root: newDirectory()} }
 func newDirectory() *inode { return &inode{names: map[string]*inode{}, stored: map[string]*inode{}} }
 
 func newFile() *inode { return &inode{dirty: map[int][]byte{}, dropped: map[int][]byte{}} }
+
+// KeepWriteTimes has the disk keep a time of writing that a program sets, and give it as the change time too. It has no other times.
+func (d *Disk) KeepWriteTimes() { d.timed.Store(true) }
 
 // PowerOff has every change fail from now on. A Fault may call it, and then its own call is the first to fail.
 func (d *Disk) PowerOff() { d.dark.Store(true) }

@@ -149,7 +149,10 @@ func (m *mount) serve(op uint32, n *inode, body []byte) (reply []byte, errno sys
 		}
 		return nil, unix.ENOENT
 	case opSetattr:
-		const setsSize = 1 << 3
+		const setsSize, setsWriteTime = 1 << 3, 1 << 5
+		if u32(0)&setsWriteTime != 0 && m.timed.Load() {
+			n.writtenAt = u64(40)
+		}
 		if u32(0)&setsSize != 0 {
 			errno = m.truncate(n, int(u64(16)))
 		}
@@ -228,7 +231,7 @@ func (m *mount) forget(number, lookups uint64) {
 }
 
 func (m *mount) attributes(n *inode) []byte {
-	return pack([]uint64{m.numbers[n], uint64(len(n.data)), 0, 0, 0, 0},
+	return pack([]uint64{m.numbers[n], uint64(len(n.data)), 0, 0, n.writtenAt, n.writtenAt},
 		[]uint32{0, 0, 0, n.mode(), 1, uint32(os.Geteuid()), uint32(os.Getegid()), 0, pageBytes, 0})
 }
 

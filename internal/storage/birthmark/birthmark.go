@@ -107,6 +107,8 @@ type File struct {
 	original identity
 	// blind says that the last renewal found nothing to record.
 	blind bool
+	// adopted says that the operator vouches for the store.
+	adopted bool
 }
 
 // Open judges the birthmark in a directory, and writes nothing.
@@ -126,19 +128,21 @@ func open(dir string, need Need, identify func(string) (identity, error)) (*File
 		f.origin = Copied
 		return f, fmt.Errorf("%s: %w", f.path, ErrLost)
 	}
-	if err := f.judge(stored); err != nil {
+	if err := f.judge(stored, need); err != nil {
 		return nil, err
 	}
 	return f, nil
 }
 
-func (f *File) judge(stored content) error {
+func (f *File) judge(stored content, need Need) error {
 	if f.origin = stored.Origin; wasLeft(stored.Identity) {
 		f.origin = Copied
 	}
 	switch {
 	case stored.Identity == identity{}: // Version 0.1.0 made no twins.
 		f.unproven = true
+	case stored.Identity == unsure:
+		f.unproven = need != Unneeded
 	case stored.Identity.Volume == twinVolume:
 		if fits, err := twinFits(filepath.Dir(f.path), stored.Identity); err != nil || fits {
 			return err
@@ -189,6 +193,14 @@ func (f *File) SetOrigin(origin Origin) error {
 	return f.replace(origin)
 }
 
+// Adopt sets the origin to Own, in a way that the next Open accepts on any file system. It is not for a node's own use.
+func (f *File) Adopt() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.adopted = true
+	return f.replace(Own)
+}
+
 // Renew durably replaces the birthmark, so that no earlier backup fits any more.
 func (f *File) Renew() error {
 	f.mu.Lock()
@@ -231,7 +243,7 @@ func (f *File) replace(origin Origin) error {
 	if err := os.Rename(temp, f.path); err != nil {
 		return err
 	}
-	f.origin, f.unproven, f.blind = origin, false, born == blind
+	f.origin, f.unproven, f.blind = origin, false, born == blind || born == unsure
 	if err := syncPath(dir); err != nil || born.Volume != twinVolume {
 		return err
 	}
@@ -251,6 +263,9 @@ func (f *File) create(path string, origin Origin) (born identity, err error) {
 	}
 	if err != nil {
 		return born, err
+	}
+	if f.adopted && born == unsure {
+		born = blind
 	}
 	// A copy goes on naming its original until it takes that one's place, however often it restarts.
 	if _, err := file.Write(content{cmp.Or(f.original, born), origin}.encode()); err != nil {

@@ -24,13 +24,16 @@ const (
 	twinVolume = 0x7477696e
 )
 
-// blind is the identity of every birthmark on a file system that lacks change times too. A copy within it shows in
-// nothing that a program can read, just as a block-exact snapshot does not.
+// blind is an identity that fits any file of which nothing is known. An adopted store has it until its node starts, if its
+// twin proves nothing. So has every store on a file system with no times at all, where a copy is like a block-exact snapshot.
 var blind = identity{Volume: 0x626c696e64}
+
+// unsure is the identity where a copy could keep its twin's time. It leaves the store unproven at every start.
+var unsure = identity{Volume: 0x756e73757265}
 
 func twinName(id identity) string { return fmt.Sprintf("%s%016x", twinPrefix, id.Handle) }
 
-// makeTwin returns the identity of a new twin, which is durable, or else blind.
+// makeTwin returns the identity of a new twin, which is durable, or else unsure or blind.
 func makeTwin(dir string) (identity, error) {
 	id := identity{Handle: rand.Uint64(), Volume: twinVolume}
 	path := filepath.Join(dir, twinName(id))
@@ -44,11 +47,16 @@ func makeTwin(dir string) (identity, error) {
 		return id, err
 	}
 	changed, err := changeTime(path)
-	if err == nil && (changed.Unix() <= 0 || changed.Sub(past).Abs() < time.Minute) {
+	switch {
+	case err != nil:
+		return id, err
+	case changed.Unix() <= 0:
 		return blind, os.Remove(path)
+	case changed.Sub(past).Abs() < time.Minute:
+		return unsure, os.Remove(path)
 	}
 	id.Born = uint64(changed.UnixNano())
-	return id, err
+	return id, nil
 }
 
 func twinFits(dir string, id identity) (bool, error) {

@@ -36,14 +36,15 @@ func declare(dir string, origin birthmark.Origin) (name string, err error) {
 	if err != nil && !errors.Is(err, birthmark.ErrLost) {
 		return "", err
 	}
-	err = mark.SetOrigin(origin)
 	if origin == birthmark.Copied {
+		err = mark.SetOrigin(origin)
 		// A full disk is a common reason for a move.
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			err = birthmark.Erase(f.LogDir())
 		}
 		return f.Name, err
-	} else if err != nil {
+	}
+	if err := mark.Adopt(); err != nil {
 		return "", err
 	}
 	if f.Format < version.Format4 {

@@ -30,6 +30,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.Since = m.Since
 	r.Version = m.Version
 	r.Format = m.Format
+	r.TrailsSinceMs = m.TrailsSinceMs
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1059,6 +1060,9 @@ func (this *Delta) EqualVT(that *Delta) bool {
 		}
 	}
 	if this.Format != that.Format {
+		return false
+	}
+	if this.TrailsSinceMs != that.TrailsSinceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2428,6 +2432,13 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrailsSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailsSinceMs))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Format != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
@@ -4976,6 +4987,9 @@ func (m *Delta) SizeVT() (n int) {
 	if m.Format != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
+	if m.TrailsSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailsSinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6478,6 +6492,25 @@ func (m *Delta) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Format |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrailsSinceMs", wireType)
+			}
+			m.TrailsSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrailsSinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,7 +63,8 @@ func giveUpCommand() *cobra.Command {
 		}
 		var partial *partialTransactions
 		if slices.ContainsFunc(reply.Risks, losesWrites) {
-			risks = append(risks, "Other shards keep their writes of the transactions that were lost. `ledgerline partial-transactions` lists them.")
+			risks = append(risks, "Other shards keep their writes of the transactions that were lost. "+
+				"`ledgerline partial-transactions` lists them, except those from before data format 5.")
 			if reply.Recorded {
 				partial, _ = r.findPartial(ctx, false) // The give-up is made, also if some shard does not serve yet.
 			}

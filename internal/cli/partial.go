@@ -83,8 +83,8 @@ func (r *remote) findPartial(ctx context.Context, withUnknown bool) (*partialTra
 		listed = append(listed, unknown...)
 	}
 	found := &partialTransactions{Transactions: []partialTransaction{}, Unknown: len(unknown)}
-	if compared.CompleteSinceMs != 0 {
-		found.CompleteSince = time.UnixMilli(compared.CompleteSinceMs).UTC()
+	if sinceMs := compared.CompleteSince(view.TrailsSinceMs); sinceMs != 0 {
+		found.CompleteSince = time.UnixMilli(sinceMs).UTC()
 	}
 	for _, p := range listed {
 		found.Transactions = append(found.Transactions, describePartial(view, p))

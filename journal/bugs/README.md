@@ -452,6 +452,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A watch waited for good once its cluster was replaced](bug-watch-waits-for-a-replaced-cluster.md)
 - [An import failed over 5 Mbit/s](bug-import-fails-over-five-megabits.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
+- [After a loss during an upgrade, an empty list of partial transactions passed for complete](bug-partial-transactions-of-an-upgrade.md)
+- [A replica that had missed a whole build stopped all sign-ups](bug-replica-that-missed-a-build.md)
+- [A shared unique value went unnoticed, and logged in one of its owners](bug-busy-duplicate.md)
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
 - [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
 - [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)

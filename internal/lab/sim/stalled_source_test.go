@@ -101,6 +101,41 @@ func TestSignUpsGoOnThoughAStalledShardHasOnlyLoggedTheIndex(t *testing.T) {
 	}
 }
 
+// One of the stalled shard's two running replicas was down throughout the build, and has no leader to tell it.
+func TestSignUpsGoOnThoughAReplicaOfAStalledShardHasMissedTheBuild(t *testing.T) {
+	t.Parallel()
+	w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.aim = aimAt(fleetSize) })}
+	w.load = newWorkload(w.world)
+	w.load.byEmail.definition.Shards = 1
+	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}
+	w.operator.alter(&api.AlterRequest{Change: create}, func() {})
+	w.await("the table", func() bool { return w.altering == 0 })
+	w.rest()
+	w.table = w.view.TableNamed(users)
+	absent := w.outsideCatalog()[0]
+	absent.crash(false)
+	absent.held++
+	w.load.createIndex(w.load.byEmail)
+	w.await("the index", func() bool {
+		w.table = w.view.TableNamed(users)
+		return len(w.table.Indexes) > 0 && w.table.Indexes[0].State == api.Index_READY
+	})
+	w.index = w.holders(w.table.Indexes[0].Ranges[0].Shard)
+	for id := int64(0); w.dark == nil && id < 1000; id++ {
+		holders := w.holders(w.shardOf(id))
+		for _, m := range w.outsideCatalog()[1:] {
+			if slices.Contains(holders, absent) && slices.Contains(holders, m) && !slices.Contains(w.index, m) {
+				w.first, w.dark = id, m
+			}
+		}
+	}
+	w.second = w.firstAwayFrom(0, w.dark)
+	absent.held--
+	if w.stallByPowerCut(); !w.signsUp(w.second, "bob") {
+		w.fail("a new value is refused")
+	}
+}
+
 func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration) {
 	for _, age := range ages {
 		w := newSignUps(t, seed)

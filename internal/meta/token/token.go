@@ -153,7 +153,7 @@ func Parse(text string) (Token, error) {
 
 // NoSuchWrite is the refusal of a token whose write a shard does not have.
 func NoSuchWrite(shard api.ShardID) *api.Error {
-	return api.Errorf(api.Error_INVALID, "a token names a write that shard %d does not have: it was lost in a restore or a give-up, "+
+	return api.Errorf(api.Error_INVALID, "a token names a write that shard %d does not have for certain: it may have been lost in a restore or a give-up, "+
 		"or the token was not passed on exactly as the write returned it", shard)
 }
 

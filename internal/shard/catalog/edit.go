@@ -17,6 +17,8 @@ type edit struct {
 	format  uint32
 	last    *wire.LastIds
 
+	trailsSinceMs int64
+
 	// A nil object has been removed.
 	nodes   map[api.NodeID]*api.Node
 	tables  map[api.TableID]*api.Table
@@ -29,7 +31,7 @@ type edit struct {
 
 func newEdit(from *topology.View, last *wire.LastIds) *edit {
 	return &edit{
-		from: from, version: from.Version + 1, format: from.Format, last: last,
+		from: from, version: from.Version + 1, format: from.Format, last: last, trailsSinceMs: from.TrailsSinceMs,
 		nodes: map[api.NodeID]*api.Node{}, tables: map[api.TableID]*api.Table{}, shards: map[api.ShardID]*api.Shard{},
 		apiKeys: map[uint32]*api.APIKey{},
 	}
@@ -79,7 +81,7 @@ func (e *edit) delta() *api.Delta {
 	if e.empty() {
 		return nil
 	}
-	d := &api.Delta{Cluster: e.from.Cluster, Since: e.from.Version, Version: e.version, Format: e.format}
+	d := &api.Delta{Cluster: e.from.Cluster, Since: e.from.Version, Version: e.version, Format: e.format, TrailsSinceMs: e.trailsSinceMs}
 	d.Nodes, d.RemovedNodes = list(e.nodes)
 	d.Tables, d.RemovedTables = list(e.tables)
 	d.Shards, d.RemovedShards = list(e.shards)

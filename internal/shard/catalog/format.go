@@ -49,6 +49,9 @@ func (l *leader) raiseFormat(e *edit) {
 		}
 	}
 	if format > e.format && format != math.MaxUint32 {
+		if e.format < version.Format5 && format >= version.Format5 && len(l.ahead.Tables()) > 0 {
+			e.trailsSinceMs = l.term.ClusterTime().UnixMilli()
+		}
 		e.format = format
 		l.term.Log().Info("every node knows a newer data format, so the cluster moves to it", "format", format)
 	}

@@ -43,6 +43,14 @@ type Findings struct {
 	CompleteSinceMs int64
 }
 
+// CompleteSince is CompleteSinceMs for a cluster whose shards have kept trails only since some time, unless that is 0.
+func (f Findings) CompleteSince(keptSinceMs int64) int64 {
+	if keptSinceMs == 0 {
+		return f.CompleteSinceMs
+	}
+	return max(f.CompleteSinceMs, keptSinceMs+slackMs)
+}
+
 // Compare reads the trails of all base shards, which may go on committing. It stops at the first failure.
 func Compare(ctx context.Context, read Reader, shards []api.ShardID) (found Findings, _ error) {
 	c := comparison{read, map[attempt]*Partial{}, map[api.ShardID]uint64{}, map[api.ShardID]int64{}, 0}

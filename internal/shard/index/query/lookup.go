@@ -170,7 +170,7 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 		missed()
 		return
 	}
-	if len(holders) > 1 && !s.state.Settled() && len(s.state.EntriesOf(p.Value)) > 1 {
+	if len(holders) > 1 && (!s.state.Settled() || s.state.Suspicions() > 0) && len(s.state.EntriesOf(p.Value)) > 1 {
 		const text = "lost writes may have left several records with this value of unique index %q: see `ledgerline status`"
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, text, s.state.Index.Name))
 		return

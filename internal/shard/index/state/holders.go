@@ -107,6 +107,16 @@ func (s *State) AppendHolders(holders []Holder, value []byte) []Holder {
 	return holders
 }
 
+// Watch returns a function, to be called once in this term, that gives those of some holders whose entries have been there ever since.
+func (s *State) Watch(holders []Holder) (stayed func() []Holder) {
+	left := slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.Claim })
+	s.watched = append(s.watched, &left)
+	return func() []Holder {
+		s.watched = slices.DeleteFunc(s.watched, func(w *[]Holder) bool { return w == &left })
+		return left
+	}
+}
+
 // Rivals returns the holders that stand in a claim's way. A record never collides with itself,
 // nor with one that lets the value go in the same transaction.
 func (s *State) Rivals(claim *wire.Intent) []Holder {
@@ -149,7 +159,7 @@ func (s *State) appendEntriesOf(dst []Entry, value []byte) []Entry {
 
 // SetLeading must be called at the start of a term, and again if this replica comes to lead it.
 func (s *State) SetLeading(leads bool) {
-	s.leads = leads
+	s.leads, s.watched = leads, nil
 	s.presence.walking = false // A step that an earlier term began will never end.
 }
 
@@ -195,6 +205,10 @@ func (m *Machine) followOwner(change *wire.Mutation, version api.LSN) {
 	}
 	if change.Op == wire.Mutation_PUT {
 		m.notePresent(value)
+		return
+	}
+	for _, w := range m.watched {
+		*w = slices.DeleteFunc(*w, func(h Holder) bool { return bytes.Equal(h.Key, change.Key) })
 	}
 }
 

@@ -40,6 +40,8 @@ type State struct {
 	eras      [][]*wire.ShardEra  // by source, up to its checkpoint
 	ancestors map[api.ShardID]*wire.Ancestor
 	transfers uint64
+	// watched has a list for each call of Watch that is under way. A walk makes one at a time.
+	watched []*[]Holder
 
 	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.

@@ -122,12 +122,23 @@ func (w *Witness) ask(q *inquest, replica shard.Address) {
 			question.Children = step.Children
 		}
 	}
-	view := w.term.View()
-	table := view.Table(w.state.Table.Id)
-	if x := topology.Build(table, question.Build); x != nil && x.State == api.Index_BUILDING && !version.Lacks(view.Format, version.Format5) {
-		question.BuildingIn = table.Version
+	if !version.Lacks(w.term.View().Format, version.Format5) {
+		question.BuildingIn = w.buildingIn()
 	}
 	w.term.Tell(replica, &wire.Request{Op: &wire.Request_Testify{Testify: question}})
+}
+
+// buildingIn returns a version of the table by which the build had not been removed, or 0. For a ready build the catalog's
+// version will not do: a restored catalog gives a new one to a build that the sources may have removed since.
+func (w *Witness) buildingIn() uint64 {
+	table := w.term.View().Table(w.state.Table.Id)
+	if topology.Build(table, w.state.Index.Build).GetState() == api.Index_BUILDING {
+		return table.Version
+	}
+	if w.state.Index.State == api.Index_BUILDING { // This is as of the shard's own definition.
+		return w.state.Table.Version
+	}
+	return 0
 }
 
 func sameRanges(a, b []*api.Range) bool { return slices.EqualFunc(a, b, (*api.Range).EqualVT) }

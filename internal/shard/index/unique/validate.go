@@ -122,20 +122,19 @@ func (v *validation) step(finish func()) {
 }
 
 // examine looks at a value until it has one holder, or two that both really hold it:
-// entries that were there before the shard caught up with their sources, and are unchanged after.
+// entries that were there before the shard caught up with their sources, and have stayed throughout.
+// Their records may have been written meanwhile, as a busy one always has.
 func (v *validation) examine(value []byte) {
 	before := v.state.Holders(value)
 	if len(before) < 2 {
 		v.env.After(0, v.walk)
 		return
 	}
+	stayed := v.state.Watch(before)
 	v.ingest.CatchUp(nil, before, func() {
 		duplicate := &api.Duplicate{Match: keys.Document(v.state.Index.Definition.Partition, value)}
-		for _, h := range v.state.Holders(value) {
-			unchanged := slices.ContainsFunc(before, func(b state.Holder) bool { return b.Version == h.Version && bytes.Equal(b.Key, h.Key) })
-			if unchanged && !h.Claim {
-				duplicate.Keys = append(duplicate.Keys, keys.Document(v.state.Table.Key, h.RecordKey()))
-			}
+		for _, h := range stayed() {
+			duplicate.Keys = append(duplicate.Keys, keys.Document(v.state.Table.Key, h.RecordKey()))
 		}
 		if len(duplicate.Keys) < 2 {
 			v.env.After(undecidedPause, func() { v.examine(value) })

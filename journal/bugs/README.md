@@ -455,6 +455,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [After a loss during an upgrade, an empty list of partial transactions passed for complete](bug-partial-transactions-of-an-upgrade.md)
 - [A replica that had missed a whole build stopped all sign-ups](bug-replica-that-missed-a-build.md)
 - [A shared unique value went unnoticed, and logged in one of its owners](bug-busy-duplicate.md)
+- [A merge of shards with many elections expired good cursors](bug-merge-forgets-timelines.md)
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
 - [Two changes of a group were proposed beside dead voters](bug-changes-that-strand-live-voters.md)
 - [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)

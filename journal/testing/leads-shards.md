@@ -10,7 +10,7 @@
 | `NoteVisible` misses other shards' moving rows | Fixed already: a page comes from one reading | `TestASecondReadingFindsARowThatHasMovedIntoTheFirstOnesRange` |
 | `repeatPart` trusts an xxhash | Fixed already: it compares a digest too | `TestAWriteThatCollidesWithAnotherIsNotTakenForItsRetry` |
 | `recentWrite` trusts an xxhash | Not real: a collision only causes a needless read | By reading only |
-| `maxEndedTimelines` | Left. A cursor is refused if its merging shards have had over 4,096 leaders since. There is no gap. | By reading only |
+| `maxEndedTimelines` | Real, and [fixed](../bugs/bug-merge-forgets-timelines.md). | `TestAMergeKeepsEveryTimelineThatItsParentsHad` |
 | `tickCutovers` calls an index lost while it is dropped | [Fixed](../bugs/bug-dropped-index-is-being-rebuilt.md). We had first taken it for harmless. | Its test |
 | A snapshot outlasts `keep_s` on a written table | It is refused, and has no gap | `TestASnapshotThatOutlastsItsChangesIsRefused` |
 | `pullTimeout` | Fixed already | `TestASplitEndsThoughEachPullTakesSeconds` |
@@ -18,5 +18,5 @@
 | `appendElements` and `AppendEntries` are costly | Bounded | Timed once: 0.9 ms for 256 elements with 900 bytes to sort by, and 2 to 4 ms for 64 nested paths among 30,000 fields |
 | `claim` deadlocks in transactions | Fixed already: their claims give way too | By reading only |
 | `round` reserves memory beyond its bound | Fixed already: a round has at most `maxChecks` rows, and `roundBytes` | By reading only |
-| The brake on a split's writes | It ends within 20 s. A give-up during it would make the LSNs jump, and refuse all writes until then. | `TestAParentSlowsItsWritesForAChildThatCannotKeepUp`; the give-up by reading only |
+| The brake on a split's writes | It ends within 20 s. A give-up does no harm: the LSNs jump as a term begins, and a brake ends with its term. | `TestAParentSlowsItsWritesForAChildThatCannotKeepUp`, `TestAGiveUpEndsAParentsBrake` |
 | The memory of index queues | Fixed already | `TestTheQueuesOfANodesIndexShardsFitItsMemory` |

@@ -20,9 +20,9 @@ import (
 // An era alone would not do. A restore can make good a commit that the lost history had abandoned, and the two
 // histories then part before the new era begins.
 
-// maxEndedTimelines bounds what the state holds. A reader that has slept through more elections than this, those of a
-// merged shard's parents included, cannot be checked, and is refused.
-const maxEndedTimelines = 4096
+// maxEndedTimelines bounds what the state holds for any hash. A reader that has slept through more elections than this
+// cannot be checked, and is refused. A merged shard may so have more, up to maxInheritedTimelines.
+const maxEndedTimelines, maxInheritedTimelines = 4096, 16 * 4096
 
 // newTimeline returns the leader's timeline until a command has begun it, and then 0.
 func (l *leader) newTimeline() uint64 {
@@ -66,7 +66,30 @@ func (m *machine) forgetEndedTimelines() {
 	s := m.state.Captured
 	floorUs := captured.LowestFloor(s)
 	s.Ended = slices.DeleteFunc(s.Ended, func(t *wire.EndedTimeline) bool { return t.EndUs < floorUs })
-	s.Ended = s.Ended[max(len(s.Ended)-maxEndedTimelines, 0):]
+	if len(s.Ended) > maxEndedTimelines {
+		s.Ended = latestOfEachSpan(s.Ended[max(len(s.Ended)-maxInheritedTimelines, 0):])
+	}
+}
+
+// latestOfEachSpan drops a timeline once maxEndedTimelines have followed that had its own span, or all hashes. The
+// elections of one parent so cost the readers of another nothing. No timeline has a span before data format 5.
+func latestOfEachSpan(ended []*wire.EndedTimeline) (kept []*wire.EndedTimeline) {
+	ofAll, ofSpan := 0, map[[2]uint64]int{}
+	for _, t := range slices.Backward(ended) {
+		own := 0
+		if t.Span == nil {
+			ofAll++
+		} else {
+			span := [2]uint64{t.Span.First, t.Span.Last}
+			ofSpan[span]++
+			own = ofSpan[span]
+		}
+		if ofAll+own <= maxEndedTimelines {
+			kept = append(kept, t)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // trimmed returns a rank after which the shard lacks none of a feed's changes of some hashes.

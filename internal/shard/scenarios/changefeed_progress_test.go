@@ -205,3 +205,24 @@ func TestAParentSlowsItsWritesForAChildThatCannotKeepUp(t *testing.T) {
 	r.cutsOver().ends()
 	s.put(ids[0], `"n":0`).succeeds()
 }
+
+// A give-up makes the LSNs jump, which a brake that outlasted it would take for commits.
+func TestAGiveUpEndsAParentsBrake(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.baseOptions.PullRows = 1 })
+	ids := s.neighbours("ann", 200)
+	s.split(ids[0]).catchesUp()
+	held := s.Hold(sent(pull))
+	for written := 1; s.put(ids[written%len(ids)], `"n":%d`, written).code() == ok; written++ {
+		if s.expect(written < 15_000, "the parent never brakes"); written%50 == 0 {
+			s.Run(time.Second / 2)
+			pulls := held.Steal()
+			held = s.Hold(sent(pull))
+			takeAll(pulls)
+		}
+	}
+	s.put(ids[0], `"n":0`).gets(api.Error_OVERLOADED)
+	s.home(ids[0]).GiveUpOne()
+	for _, id := range ids {
+		s.put(id, `"n":0`).succeeds()
+	}
+}

@@ -18,8 +18,9 @@ func TestADuplicateThatIsOftenWrittenIsFound(t *testing.T) {
 	s.Run(time.Second)
 	for round := 0; len(x.shard().Report().GetIndex().GetDuplicates()) == 0; round++ {
 		s.expect(round < 100, "the walk never ends")
+		s.Run(50 * time.Millisecond)
 		s.put("ann", `"email":"a@x","n":%d`, round)
-		s.Run(100 * time.Millisecond)
+		s.Run(50 * time.Millisecond)
 		fetches := held.Steal()
 		held = s.Hold(sent(fetch))
 		takeAll(fetches)

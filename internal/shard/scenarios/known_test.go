@@ -81,3 +81,20 @@ func TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild(t *testing.T) {
 	x.list().shows("ann")
 	xfail.Known(t, "a restore across a split refuses the token of a kept write", x.list(kept).failsWithin(timeout))
 }
+
+func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {
+	s := begin(t)
+	s.signUp("ann", "a@x").succeeds()
+	s.put("bob", `"email":["a list"]`).succeeds()
+	restore := s.home("bob").BackUp()
+	s.delete("bob").succeeds()
+	x := s.ready(unique("email"))
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	var waits error
+	if s.Run(time.Minute); !x.covered() {
+		waits = errors.New("its shard does not report that it could serve")
+	}
+	xfail.Known(t, "a unique rebuild waits for unindexable records", waits)
+}

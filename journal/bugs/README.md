@@ -471,7 +471,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
-- [A restore revived a key that a program had revoked (narrowed)](bug-restore-revives-a-programs-revocation.md)
+- [A restore revived a key that a program had revoked (open)](bug-restore-revives-a-programs-revocation.md)
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
@@ -485,3 +485,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
 - [A restore across a split refuses the tokens of kept writes (open)](bug-restore-across-a-split-refuses-kept-tokens.md)
 - [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)
+- [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)
+- [A node that had been paused spun on a timer](bug-paused-node-spins.md)
+- [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
+- [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)

@@ -11,11 +11,13 @@ import (
 // One of the two records is written during every catch-up with its shard.
 func TestADuplicateThatIsOftenWrittenIsFound(t *testing.T) {
 	s := begin(t)
-	s.signUp("ann", "a@x").succeeds()
 	s.signUp("bob", "a@x").succeeds()
-	held := s.Hold(sent(fetch))
+	unscanned := s.Hold(sent(chunk))
 	x := s.startBuild(unique("email"))
 	s.Run(time.Second)
+	s.signUp("ann", "a@x").succeeds()
+	held := s.Hold(sent(fetch))
+	unscanned.Release()
 	for round := 0; len(x.shard().Report().GetIndex().GetDuplicates()) == 0; round++ {
 		s.expect(round < 100, "the walk never ends")
 		s.Run(50 * time.Millisecond)

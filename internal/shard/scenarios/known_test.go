@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
@@ -80,6 +81,26 @@ func TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild(t *testing.T) {
 	x = x.rebuild().finish()
 	x.list().shows("ann")
 	xfail.Known(t, "a restore across a split refuses the token of a kept write", x.list(kept).failsWithin(timeout))
+}
+
+// This is why that token is refused. A session whose earlier write went to the other child ends with the very same one.
+func TestASessionsTokenDoesNotTellWhichChildHasItsWrites(t *testing.T) {
+	tokenAfter := func(inSibling bool) string {
+		s := begin(t)
+		ids, r := s.neighbours("ann", 50), s.split("ann").catchesUp()
+		childOf := func(id string) int { return topology.Locate(r.Children, s.hash(id)) }
+		first := ids[slices.IndexFunc(ids, func(id string) bool { return (childOf(id) != childOf("ann")) == inSibling })]
+		var session token.Token
+		for _, id := range []string{first, "ann"} {
+			written, err := token.Parse(s.open(id, 1).token())
+			s.expect(err == nil, "%v", err)
+			session.Add(written)
+		}
+		return session.String()
+	}
+	if kept, partlyLost := tokenAfter(false), tokenAfter(true); kept != partlyLost {
+		t.Errorf("the tokens %s and %s differ, so the first could be accepted", kept, partlyLost)
+	}
 }
 
 func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {

@@ -89,7 +89,10 @@ func TestASessionsTokenDoesNotTellWhichChildHasItsWrites(t *testing.T) {
 		s := begin(t)
 		ids, r := s.neighbours("ann", 50), s.split("ann").catchesUp()
 		childOf := func(id string) int { return topology.Locate(r.Children, s.hash(id)) }
-		first := ids[slices.IndexFunc(ids, func(id string) bool { return (childOf(id) != childOf("ann")) == inSibling })]
+		first := "ann"
+		if inSibling {
+			first = ids[slices.IndexFunc(ids, func(id string) bool { return childOf(id) != childOf("ann") })]
+		}
 		var session token.Token
 		for _, id := range []string{first, "ann"} {
 			written, err := token.Parse(s.open(id, 1).token())

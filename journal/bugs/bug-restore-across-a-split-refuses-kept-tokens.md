@@ -8,9 +8,9 @@ tokens of kept writes were then `invalid`.
 **Cause.** An index takes only what both children agree on of their parent (`Ancestor.Common`). A token has an LSN and no key, and
 kept and lost writes alternate among those LSNs.
 
-**Two histories.** A session writes twice, at the parent's LSNs n and n+1, and the second write is to a record of the child that is
-kept. In one history the first is to that record too, and in the other to one of the sibling. Once the results under their request ids
-have expired, every disk is the same in both, and so is the session's token. Only the second history has lost a write.
+**Two histories.** The parent takes a write that the restore loses, and then one that it keeps. In one history two sessions made
+them, and the second asks. In the other one session made both, and asks. The disks and the token are the same, but only the second
+query must be refused.
 
 **Fix.** The error now says that the write may have been lost, and no longer that it was. To accept those tokens would silently serve a page without a lost write. To tell them apart, a token
 would need each write's hash, and a session could no longer keep just one position for each shard.

@@ -85,25 +85,18 @@ func TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild(t *testing.T) {
 
 // This is why that token is refused. A session whose earlier write went to the other child ends with the very same one.
 func TestASessionsTokenDoesNotTellWhichChildHasItsWrites(t *testing.T) {
-	tokenAfter := func(inSibling bool) string {
-		s := begin(t)
-		ids, r := s.neighbours("ann", 50), s.split("ann").catchesUp()
-		childOf := func(id string) int { return topology.Locate(r.Children, s.hash(id)) }
-		first := "ann"
-		if inSibling {
-			first = ids[slices.IndexFunc(ids, func(id string) bool { return childOf(id) != childOf("ann") })]
-		}
-		var session token.Token
-		for _, id := range []string{first, "ann"} {
-			written, err := token.Parse(s.open(id, 1).token())
-			s.expect(err == nil, "%v", err)
-			session.Add(written)
-		}
-		return session.String()
+	s := begin(t)
+	ids, r := s.neighbours("ann", 50), s.split("ann").catchesUp()
+	childOf := func(id string) int { return topology.Locate(r.Children, s.hash(id)) }
+	inSibling := ids[slices.IndexFunc(ids, func(id string) bool { return childOf(id) != childOf("ann") })]
+	lost, kept := s.open(inSibling, 1).token(), s.open("ann", 1).token()
+	var session token.Token
+	for _, text := range []string{lost, kept} {
+		written, err := token.Parse(text)
+		s.expect(err == nil, "%v", err)
+		session.Add(written)
 	}
-	if kept, partlyLost := tokenAfter(false), tokenAfter(true); kept != partlyLost {
-		t.Errorf("the tokens %s and %s differ, so the first could be accepted", kept, partlyLost)
-	}
+	s.expect(session.String() == kept, "the session's token differs from that of its last write, which could so be accepted")
 }
 
 func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {

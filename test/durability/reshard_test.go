@@ -16,7 +16,7 @@ import (
 
 // The catalog's last replica was down while the table was split. Were it to go on from what it knows, the children would be deleted.
 func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
-	l := newLab(t, 5, 100, "--away-after=4s")
+	l := newLab(t, 5, 100, "--away-after=1h") // The survivor must stay a member of the catalog while it is down.
 	status := l.awaitStatus(settled)
 	var catalog []int
 	for _, m := range status.Shards[0].Shard.Members {

@@ -12,3 +12,7 @@ shard cannot tell that from a copy. Telling them apart would need the invocation
 
 **Test.** `TestALateCopyOfAStampedDeleteTakesNoLaterRecord`, which failed without it.
 `TestALateCopyOfACancelledStampedTransactionIsNotMade` is expected to fail.
+
+That fix stored the whole item with each failed condition that asked for it: 300 calls took 650 MB, as the test of the clients found.
+A first try's refusal now keeps only the version of an item of over 1 KiB. If that has been replaced when a retry comes, the retry
+is refused with the words that the item is left out. `TestAFirstTrysRefusalIsKeptWithoutItsLargeRecord` failed without this.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +66,21 @@ func TestTheTriesOfOneCallMayHaveEitherFormOfItsCondition(t *testing.T) {
 			try(equal("id", "m"), true).gets(api.Error_INVALID)
 		}
 	}
+}
+
+func TestAFirstTrysRefusalIsKeptWithoutItsLargeRecord(t *testing.T) {
+	const size = 100_000
+	s := begin(t)
+	s.Run(time.Second)
+	s.put("ann", `"body":%q`, strings.Repeat("x", size)).succeeds()
+	w := s.stamped(1, false)
+	w.IfAbsent, w.ReturnOnFailure = true, true
+	refusal := func() *api.Error { return s.write("ann", w.CloneVT()).gets(api.Error_CONDITION_FAILED).reply.Error }
+	for range 2 {
+		e := refusal()
+		s.expect(len(e.Record) > size && !e.Cut, "the refusal lacks its record")
+	}
+	s.delete("ann").succeeds()
+	e := refusal()
+	s.expect(len(e.Record) == 0 && e.Cut, "the record was kept, or passes for absent")
 }

@@ -10,3 +10,6 @@
 read just on waking, calls can still be denied until the next heartbeat.
 
 **Test.** `TestAnAnswerFromBeforeAPauseDoesNotShowThatANodeIsInTouch`, which failed without the bound.
+
+A second test still saw denials after pauses of 2.3 to 2.5 s. By reading, the paused node led the catalog, and its successor waits
+only two seconds for the others. No fix was tried, and no test in the repository shows it.

@@ -44,3 +44,6 @@ The test of the operator's tools found these.
 | Runs that took under a MiB each repeated the same lines for good. | Kept lines are dropped as they are repeated, but for the last, so such runs advance at about half their pace. A longer pipeline that dies twice with one line so loses it. A cursor that lagged by a MiB would have stalled likewise. | `TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll`, which failed without it |
 | They were repeated behind a cursor that somebody else had moved, or in another form. | `FILE.last-of` names their cursors and their form, at two more syncs a page. | `TestKeptLinesCountOnlyWithTheirCursorAndForm`, which is of a new type, and was not run on the old code |
 | An interrupted run kept its last newline back, and the next went on in that line. | The line is ended, and lines are written in pieces that a pipe takes whole. One of over 4 KiB can still be cut in a full pipe, and comes again. | `TestAnInterruptedRunEndsItsLine`, which failed without it |
+
+A run that is killed still leaves its line unended. A mark beside the cursor could have the next run end it, and was not tried.
+`TestARunBeginsALineOfItsOwnAfterOneThatWasKilled` is expected to fail.

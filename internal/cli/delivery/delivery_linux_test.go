@@ -229,3 +229,19 @@ func TestAnInterruptedRunEndsItsLine(t *testing.T) {
 		t.Errorf("the pipe has %q, with %v", text, err)
 	}
 }
+
+func TestARunBeginsALineOfItsOwnAfterOneThatWasKilled(t *testing.T) {
+	r, w := connected(t, false)
+	defer r.Close()
+	fmt.Fprint(w, "a") // A run that is killed while it holds its newline back leaves this.
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	out, _ := To(w, new(memo))
+	_ = out.Deliver(ctx, []byte("a\n"), nil)
+	w.Close()
+	var glued error
+	if text, _ := io.ReadAll(r); string(text) == "aa\n" {
+		glued = errors.New("two lines have become one")
+	}
+	xfail.Known(t, "a killed run's line is joined to the next run's", glued)
+}

@@ -63,9 +63,14 @@ func TestNoLineThatAReaderHasYetToDealWithIsLost(t *testing.T) {
 				return nil
 			})
 		}
-		w.Close()
+		if w.Close(); passed > taken {
+			t.Fatalf("seed %d: the cursor has passed %d lines, and the reader has asked for only %d", seed, passed, taken)
+		}
 		if owed := strings.Join(written[min(dealtWith, passed):passed], ""); !strings.HasSuffix(string(kept), owed) || passed < dealtWith-2*mostLines {
 			t.Fatalf("seed %d: the cursor has passed %d lines, %d were dealt with, and %d bytes are kept", seed, passed, dealtWith, len(kept))
+		}
+		if want := string(kept); runInto(t, &kept, true, "") != want {
+			t.Fatalf("seed %d: the next run does not deliver what was kept", seed)
 		}
 	}
 }
@@ -145,6 +150,24 @@ func TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded(t *testing.T) {
 		lost = errors.New("nothing is kept of a line that the reader has only taken")
 	}
 	xfail.Known(t, "a reader that dies after `watch --exit` has ended loses its lines", lost)
+}
+
+// Each run ends with its readers' death, while a later stage of their pipeline still holds the first line.
+func TestALineIsNotLostWithALaterStageOfAPipeline(t *testing.T) {
+	for bug, runs := range map[string][]string{
+		"a later stage that dies twice with the same lines loses them": {"a\nb\n", ""},
+		"a later stage that dies over a MiB behind loses its lines":    {"a\n" + strings.Repeat("b", TailBytes) + "\n"},
+	} {
+		var kept memo
+		for _, page := range runs {
+			runInto(t, &kept, false, page)
+		}
+		var lost error
+		if !strings.HasPrefix(runInto(t, &kept, true, ""), "a\n") {
+			lost = errors.New("the next run lacks the first line")
+		}
+		xfail.Known(t, bug, lost)
+	}
 }
 
 type journal []string

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -113,6 +115,28 @@ func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 	if !staged {
 		t.Fatal("no seed leaves the group joint and sealed")
 	}
+}
+
+// This is the test above, but it is the leaving leader that dies.
+func TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup(t *testing.T) {
+	t.Parallel()
+	var waits error
+	for seed := uint64(1); seed <= 8 && waits == nil; seed++ {
+		w, _ := worldWithTables(t, seed, 3)
+		id, leader, followers := w.baseShardWith()
+		w.atStepOfMove(id, leader, 3, func(*machine) {
+			leader.crash(true)
+			followers[1].reboot()
+		})
+		w.sleep(5 * time.Second)
+		namesLeader := func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, leader.disk.node) }
+		if slices.ContainsFunc(w.reports(), namesLeader) && w.excuse(id) == &w.stats.GiveUps.NeedlessInJoint {
+			waits = errors.New("the shard waits for the voter that leaves")
+		}
+		leader.boot()
+		w.serves("once the machine is back")
+	}
+	xfail.Known(t, "a joint group does not spare the answer of its outgoing voter", waits)
 }
 
 // The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,4 +110,33 @@ func TestAnOldBackupThatGaveUpTheRestKeepsItsOwnChanges(t *testing.T) {
 	if w.serves("once the others are back"); others[0].process.host.View().TableNamed("since") == nil {
 		w.fail("the table that was made after the give-up is gone")
 	}
+}
+
+// The snapshots look like a power cut beside a machine that was drained and scrapped, for which nobody may wait.
+func TestSnapshotsWaitForANodeThatWasUndrainedSince(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 4)
+	silent := w.machines[3]
+	others := w.othersThan(silent)
+	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: silent.String()}})
+	w.await("the drain", func() bool { return w.isDrained(silent.disk.node) })
+	w.rest()
+	snapshots := w.copyDisks(others)
+	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: silent.String()}})
+	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: others[0].String()}})
+	w.await("its replicas", func() bool { return !w.holds(others[0]) })
+	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil || !slices.Contains(w.holders(id), silent) {
+		t.Fatalf("the undrained node has taken no write: %v", err)
+	}
+	w.sleep(2 * time.Second)
+
+	switchOff(silent)
+	w.switchOff(snapshots)
+	w.putBack(snapshots)
+	w.bootAll(snapshots)
+	var lost error
+	if w.sleep(10 * time.Second); w.err != nil && strings.Contains(w.err.Error(), "has lost commands that a disk still has") {
+		lost, w.err = w.err, nil
+	}
+	xfail.Known(t, "snapshots do not wait for a node that was undrained since", lost)
 }

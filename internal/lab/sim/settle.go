@@ -37,7 +37,7 @@ func (w *world) settle(when string) bool {
 			}
 			problem = cmp.Or(refusal, problem)
 			w.mendDuplicates()
-			w.renewRetired()
+			w.renewRetired(reports)
 			w.settleDisputes(reports)
 		}
 		unexcused := w.problem(reports, copies.excuses)

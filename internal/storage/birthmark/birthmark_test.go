@@ -240,3 +240,20 @@ func TestACopyIsNoticedWithoutAnyTimes(t *testing.T) {
 	}
 	xfail.Known(t, "a copy within a file system without any times can become the cluster", err)
 }
+
+// The machine's note names the birthmark that was copied, which the original has since replaced (-DRAN_ON in model/birthmarks.pml).
+func TestAnOriginalThatRanOnIsACopyOnceItsCopyHasTakenItsPlace(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	dir, _, _ := marked(t)
+	copied := t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	must(t, demand(t, dir, Own).Renew())
+	must(t, demand(t, copied, Copied).SetOrigin(Own))
+	must(t, demand(t, copied, Own).NoteOriginal())
+	left, err := Open(dir, Required)
+	if must(t, err); left.Origin() == Own {
+		err = errors.New("it passes for the node's own")
+	}
+	xfail.Known(t, "a directory that ran after it was copied, and was left without disown, can become the cluster", err)
+}

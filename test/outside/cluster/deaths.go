@@ -155,7 +155,7 @@ func (c *Cluster) putFirstOneOutsideTheCatalog(nodes []*Node) bool {
 	return false
 }
 
-// putPartnerSecond reports whether there is a node that shares a shard with the first.
+// putPartnerSecond reports whether there may be a node that shares a shard with the first. A status that fails excuses nothing.
 func (c *Cluster) putPartnerSecond(nodes []*Node) bool {
 	s, err := c.status()
 	for i, n := range nodes[1:] {
@@ -165,7 +165,7 @@ func (c *Cluster) putPartnerSecond(nodes []*Node) bool {
 		}
 	}
 	c.Log.Eventf("no node is known to share a shard with %v: %v", nodes[0], err)
-	return false
+	return err != nil
 }
 
 // demandWait records a breach unless status comes to offer the give-up of a dead node, with no leader for any shard

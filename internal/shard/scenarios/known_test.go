@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
@@ -80,4 +81,37 @@ func TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild(t *testing.T) {
 	x = x.rebuild().finish()
 	x.list().shows("ann")
 	xfail.Known(t, "a restore across a split refuses the token of a kept write", x.list(kept).failsWithin(timeout))
+}
+
+// This is why that token is refused. A session whose earlier write went to the other child ends with the very same one.
+func TestASessionsTokenDoesNotTellWhichChildHasItsWrites(t *testing.T) {
+	s := begin(t)
+	ids, r := s.neighbours("ann", 50), s.split("ann").catchesUp()
+	childOf := func(id string) int { return topology.Locate(r.Children, s.hash(id)) }
+	inSibling := ids[slices.IndexFunc(ids, func(id string) bool { return childOf(id) != childOf("ann") })]
+	lost, kept := s.open(inSibling, 1).token(), s.open("ann", 1).token()
+	var session token.Token
+	for _, text := range []string{lost, kept} {
+		written, err := token.Parse(text)
+		s.expect(err == nil, "%v", err)
+		session.Add(written)
+	}
+	s.expect(session.String() == kept, "the session's token differs from that of its last write, which could so be accepted")
+}
+
+func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {
+	s := begin(t)
+	s.signUp("ann", "a@x").succeeds()
+	s.put("bob", `"email":["a list"]`).succeeds()
+	restore := s.home("bob").BackUp()
+	s.delete("bob").succeeds()
+	x := s.ready(unique("email"))
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	var waits error
+	if s.Run(time.Minute); !x.covered() {
+		waits = errors.New("its shard does not report that it could serve")
+	}
+	xfail.Known(t, "a unique rebuild waits for unindexable records", waits)
 }

@@ -14,6 +14,9 @@
 - `-DIMPATIENT`: nobody knows the time and no majority agrees, so the clocks that are up decide. [That was known](../bugs/bug-fast-clock-at-a-start.md).
 - `-DSWIFT`: a node's own round has no turns. If one clock is mended and another goes wrong in the same way within its 2 s, they make a majority.
 
+`TestAnOriginalThatRanOnIsACopyOnceItsCopyHasTakenItsPlace` and `TestTwoClocksThatAreWrongInTurnAreNoMajorityOfARound` show the first and the last in the code,
+and are expected to fail.
+
 **Wrong turns.** The first model let `disown` keep the birthmark's identity, and so found that a restore could undo it. The code replaces the file.
 Without a bound on faults the model of clocks was too deep for the search.
 

@@ -82,7 +82,7 @@ type TrailReply struct {
 	Next    uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Some entries between `from` and the first of these are no longer kept.
 	Trimmed bool `protobuf:"varint,3,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// The shards that this one has replaced had entries up to this time, which are gone. It is 0 if they had none.
+	// The shards that this one has replaced had entries up to this time, which it may lack. It is 0 if they had none.
 	LeftBehindMs  int64 `protobuf:"varint,4,opt,name=left_behind_ms,json=leftBehindMs,proto3" json:"left_behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,8 +154,10 @@ type TrailEntry struct {
 	Sequence  uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	RequestId []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When that attempt began, in milliseconds since 1970.
-	TimeMs        int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Writes        []*TrailWrite `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	TimeMs int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Writes []*TrailWrite `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Unless 0, the entry is that of this shard, which has since been split or merged.
+	Ancestor      ShardID `protobuf:"varint,6,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *TrailEntry) GetWrites() []*TrailWrite {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *TrailEntry) GetAncestor() ShardID {
+	if x != nil {
+		return x.Ancestor
+	}
+	return 0
 }
 
 type TrailWrite struct {
@@ -299,7 +308,7 @@ const file_api_trail_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.v1.TrailEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
 	"\atrimmed\x18\x03 \x01(\bR\atrimmed\x12$\n" +
-	"\x0eleft_behind_ms\x18\x04 \x01(\x03R\fleftBehindMs\"\xab\x01\n" +
+	"\x0eleft_behind_ms\x18\x04 \x01(\x03R\fleftBehindMs\"\xd4\x01\n" +
 	"\n" +
 	"TrailEntry\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x06R\x06leader\x12\x1a\n" +
@@ -307,7 +316,8 @@ const file_api_trail_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x121\n" +
-	"\x06writes\x18\x05 \x03(\v2\x19.ledgerline.v1.TrailWriteR\x06writes\"d\n" +
+	"\x06writes\x18\x05 \x03(\v2\x19.ledgerline.v1.TrailWriteR\x06writes\x12'\n" +
+	"\bancestor\x18\x06 \x01(\rB\v\xca\xf3\x18\aShardIDR\bancestor\"d\n" +
 	"\n" +
 	"TrailWrite\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12!\n" +

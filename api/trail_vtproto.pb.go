@@ -72,6 +72,7 @@ func (m *TrailEntry) CloneVT() *TrailEntry {
 	r.Leader = m.Leader
 	r.Sequence = m.Sequence
 	r.TimeMs = m.TimeMs
+	r.Ancestor = m.Ancestor
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,6 +217,9 @@ func (this *TrailEntry) EqualVT(that *TrailEntry) bool {
 				return false
 			}
 		}
+	}
+	if this.Ancestor != that.Ancestor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -390,6 +394,11 @@ func (m *TrailEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ancestor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ancestor))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Writes) > 0 {
 		for iNdEx := len(m.Writes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Writes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -543,6 +552,9 @@ func (m *TrailEntry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Ancestor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ancestor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -942,6 +954,25 @@ func (m *TrailEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestor", wireType)
+			}
+			m.Ancestor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ancestor |= ShardID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1634,7 +1634,10 @@ type Copy struct {
 	// How many rows the scan has yet to go through, to make up for the commits that have been followed.
 	Owed uint64 `protobuf:"varint,11,opt,name=owed,proto3" json:"owed,omitempty"`
 	// For how many pulls in a row it has not kept pace with the parent's writes: it owes rows, or has yet to reach the end of the dirty log.
-	Behind        uint32 `protobuf:"varint,12,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind uint32 `protobuf:"varint,12,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Where the child goes on in the parent's trail, and how many bytes of that it has been through. Both are 0 before format 5.
+	TrailNext     uint64 `protobuf:"varint,311,opt,name=trail_next,json=trailNext,proto3" json:"trail_next,omitempty"`
+	TrailRead     uint64 `protobuf:"varint,312,opt,name=trail_read,json=trailRead,proto3" json:"trail_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1749,6 +1752,20 @@ func (x *Copy) GetOwed() uint64 {
 func (x *Copy) GetBehind() uint32 {
 	if x != nil {
 		return x.Behind
+	}
+	return 0
+}
+
+func (x *Copy) GetTrailNext() uint64 {
+	if x != nil {
+		return x.TrailNext
+	}
+	return 0
+}
+
+func (x *Copy) GetTrailRead() uint64 {
+	if x != nil {
+		return x.TrailRead
 	}
 	return 0
 }
@@ -1915,7 +1932,9 @@ type Pulled struct {
 	// Rows that are new to it.
 	Scanned []*Row `protobuf:"bytes,3,rep,name=scanned,proto3" json:"scanned,omitempty"`
 	// The parent has more to send at once.
-	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// The child's share of the next entries in the parent's trail.
+	Trail         []*api.TrailEntry `protobuf:"bytes,311,rep,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +1995,13 @@ func (x *Pulled) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *Pulled) GetTrail() []*api.TrailEntry {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
 }
 
 type Row struct {
@@ -2930,7 +2956,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x04R\x04room\"\xab\x03\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\"\xeb\x03\n" +
 	"\x04Copy\x12#\n" +
 	"\x06parent\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06parent\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x18\n" +
@@ -2944,7 +2970,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04kept\x18\n" +
 	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
 	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18\f \x01(\rR\x06behind\"\x9e\x02\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\x12\x1e\n" +
+	"\n" +
+	"trail_next\x18\xb7\x02 \x01(\x04R\ttrailNext\x12\x1e\n" +
+	"\n" +
+	"trail_read\x18\xb8\x02 \x01(\x04R\ttrailRead\"\x9e\x02\n" +
 	"\x05Final\x12*\n" +
 	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
@@ -2955,12 +2985,13 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\"E\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa3\x01\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xd5\x01\n" +
 	"\x06Pulled\x12%\n" +
 	"\x02to\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x02to\x12.\n" +
 	"\achanged\x18\x02 \x03(\v2\x14.ledgerline.wire.RowR\achanged\x12.\n" +
 	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"-\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x120\n" +
+	"\x05trail\x18\xb7\x02 \x03(\v2\x19.ledgerline.v1.TrailEntryR\x05trail\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"u\n" +
@@ -3081,12 +3112,12 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Ancestor)(nil),          // 37: ledgerline.wire.Ancestor
 	(*api.TimeSpan)(nil),      // 38: ledgerline.v1.TimeSpan
 	(*Position)(nil),          // 39: ledgerline.wire.Position
-	(*api.ChangeRank)(nil),    // 40: ledgerline.v1.ChangeRank
-	(*api.HashSpan)(nil),      // 41: ledgerline.v1.HashSpan
-	(*TxnResolution)(nil),     // 42: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),       // 43: ledgerline.wire.TxnDecision
-	(*TxnID)(nil),             // 44: ledgerline.wire.TxnID
-	(*api.TrailEntry)(nil),    // 45: ledgerline.v1.TrailEntry
+	(*api.TrailEntry)(nil),    // 40: ledgerline.v1.TrailEntry
+	(*api.ChangeRank)(nil),    // 41: ledgerline.v1.ChangeRank
+	(*api.HashSpan)(nil),      // 42: ledgerline.v1.HashSpan
+	(*TxnResolution)(nil),     // 43: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),       // 44: ledgerline.wire.TxnDecision
+	(*TxnID)(nil),             // 45: ledgerline.wire.TxnID
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -3134,30 +3165,31 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	16, // 42: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
 	20, // 43: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
 	20, // 44: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	22, // 45: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	25, // 46: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	24, // 47: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
-	40, // 48: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
-	41, // 49: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
-	40, // 50: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
-	41, // 51: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
-	24, // 52: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
-	40, // 53: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
-	20, // 54: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	29, // 55: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	42, // 56: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	29, // 57: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	43, // 58: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	44, // 59: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	44, // 60: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 61: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 62: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	45, // 63: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	40, // 45: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
+	22, // 46: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	25, // 47: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	24, // 48: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
+	41, // 49: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
+	42, // 50: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
+	41, // 51: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
+	42, // 52: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 53: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	41, // 54: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 55: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 56: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	43, // 57: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 58: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	44, // 59: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	45, // 60: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	45, // 61: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 62: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 63: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	40, // 64: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

@@ -599,6 +599,8 @@ func (m *Copy) CloneVT() *Copy {
 	r.Final = m.Final.CloneVT()
 	r.Owed = m.Owed
 	r.Behind = m.Behind
+	r.TrailNext = m.TrailNext
+	r.TrailRead = m.TrailRead
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -710,6 +712,17 @@ func (m *Pulled) CloneVT() *Pulled {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Scanned = tmpContainer
+	}
+	if rhs := m.Trail; rhs != nil {
+		tmpContainer := make([]*api.TrailEntry, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.TrailEntry }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*api.TrailEntry)
+			}
+		}
+		r.Trail = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1952,6 +1965,12 @@ func (this *Copy) EqualVT(that *Copy) bool {
 	if this.FollowedKeys != that.FollowedKeys {
 		return false
 	}
+	if this.TrailNext != that.TrailNext {
+		return false
+	}
+	if this.TrailRead != that.TrailRead {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2084,6 +2103,27 @@ func (this *Pulled) EqualVT(that *Pulled) bool {
 	}
 	if this.More != that.More {
 		return false
+	}
+	if len(this.Trail) != len(that.Trail) {
+		return false
+	}
+	for i, vx := range this.Trail {
+		vy := that.Trail[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &api.TrailEntry{}
+			}
+			if q == nil {
+				q = &api.TrailEntry{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*api.TrailEntry) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4119,6 +4159,20 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrailRead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailRead))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.TrailNext != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailNext))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.FollowedKeys != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedKeys))
 		i--
@@ -4438,6 +4492,32 @@ func (m *Pulled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Trail) > 0 {
+		for iNdEx := len(m.Trail) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Trail[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Trail[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x13
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.More {
 		i--
@@ -5973,6 +6053,12 @@ func (m *Copy) SizeVT() (n int) {
 	if m.FollowedKeys != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowedKeys))
 	}
+	if m.TrailNext != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailNext))
+	}
+	if m.TrailRead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailRead))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6060,6 +6146,18 @@ func (m *Pulled) SizeVT() (n int) {
 	}
 	if m.More {
 		n += 2
+	}
+	if len(m.Trail) > 0 {
+		for _, e := range m.Trail {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10670,6 +10768,44 @@ func (m *Copy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrailNext", wireType)
+			}
+			m.TrailNext = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrailNext |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 312:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrailRead", wireType)
+			}
+			m.TrailRead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrailRead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11195,6 +11331,48 @@ func (m *Pulled) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 311:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Trail = append(m.Trail, &api.TrailEntry{})
+			if unmarshal, ok := interface{}(m.Trail[len(m.Trail)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trail[len(m.Trail)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,7 @@
 | Undo the kept writes | It needs the old records, and later writes may have built on them. |
 | **A trail of 8 MiB for each shard** | Chosen. |
 
-**What is left.** The trails are bounded, and a split or a merge does not copy them. A transaction that no trail has any more is not listed, which the expected failure `TestALostTransactionIsNamedHoweverManyFollowIt` shows. One that only some still have is counted as unknown.
+**What is left.** The trails are bounded. A transaction that no trail has any more is not listed, which the expected failure `TestALostTransactionIsNamedHoweverManyFollowIt` shows. One that only some still have is counted as unknown.
 
 **Tests.** `TestTheTransactionsThatALossLeavesInPartAreNamed` and `TestExactlyTheLostTransactionsAreFound`.
 

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -39,6 +40,7 @@ func (e *export) read(space kv.Reader) {
 	if to.Behind++; !behind {
 		to.Behind = 0
 	}
+	trail.Rows(trailPrefix).Bequeath(space, e.pulled, func(key []byte) bool { return e.wants(append([]byte{recordPrefix}, key...)) })
 }
 
 func (e *export) wants(key []byte) bool {

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -21,7 +22,7 @@ func (m *machine) copyOf(parent api.ShardID) int {
 func (m *machine) fill(p *wire.Pulled) {
 	invariant.Check(m.table == nil, "a child is filled only until it has a definition")
 	if p.To == nil {
-		for _, prefix := range copiedPrefixes {
+		for _, prefix := range append(slices.Clip(copiedPrefixes), trailPrefix) {
 			m.space.DeleteRange([]byte{prefix}, []byte{prefix + 1})
 		}
 		m.state = &wire.BaseState{Resolved: m.state.Resolved}
@@ -32,6 +33,9 @@ func (m *machine) fill(p *wire.Pulled) {
 	}
 	for _, row := range p.Scanned {
 		m.storeRow(row, false)
+	}
+	for _, entry := range p.Trail {
+		m.state.TrailEnd = trail.Rows(trailPrefix).Append(m.space, m.state.TrailEnd, entry)
 	}
 	if at := m.copyOf(p.To.Parent); at >= 0 {
 		m.state.Copies[at] = p.To.CloneVT()

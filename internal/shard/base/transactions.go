@@ -64,7 +64,7 @@ func (m *machine) fixLeastTime(b *wire.TxnBranch) {
 // applyBranch gives all of a branch's records one LSN, and the transaction's commit time.
 func (m *machine) applyBranch(b *wire.TxnBranch, id *wire.TxnID, timeline uint64) *wire.TxnBranch {
 	m.takeLSN(timeline)
-	if b.Trail != nil { // The trail stays behind at a split, so the dirty log must not have it.
+	if b.Trail != nil { // Children follow the trail by itself, so the dirty log must not have it.
 		m.state.TrailEnd = trail.Rows(trailPrefix).Append(m.space, m.state.TrailEnd, b.Trail)
 	}
 	if m.state.Dirty != nil {

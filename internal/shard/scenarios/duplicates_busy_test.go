@@ -19,10 +19,11 @@ func TestADuplicateThatIsOftenWrittenIsFound(t *testing.T) {
 	held := s.Hold(sent(fetch))
 	unscanned.Release()
 	for round := 0; len(x.shard().Report().GetIndex().GetDuplicates()) == 0; round++ {
-		s.expect(round < 100, "the walk never ends")
-		s.Run(50 * time.Millisecond)
-		s.put("ann", `"email":"a@x","n":%d`, round)
-		s.Run(50 * time.Millisecond)
+		s.expect(round < 20, "the walk never ends")
+		for i := range 30 {
+			s.put("ann", `"email":"a@x","n":%d`, i)
+			s.Run(10 * time.Millisecond)
+		}
 		fetches := held.Steal()
 		held = s.Hold(sent(fetch))
 		takeAll(fetches)

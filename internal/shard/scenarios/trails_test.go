@@ -54,3 +54,33 @@ func TestAComparisonOfTrailsSaysThatReshardingHasEndedSome(t *testing.T) {
 	s.split("ann").completes()
 	s.expect(s.compareTrails("ann").CompleteSinceMs > 0, "the list passes for complete")
 }
+
+// The trails take several pulls, and most transactions have keys in both children.
+func TestALostTransactionIsNamedAfterSplitsAndMerges(t *testing.T) {
+	s := begin(t)
+	ids := s.neighbours("ann", 30)
+	for i := range 200 {
+		writes := []*api.WriteRequest{addOne("bob")}
+		for _, id := range ids[i%10:] {
+			writes = append(writes, addOne(id))
+		}
+		s.transact("bob", uint64(i+1), writes...).succeeds()
+	}
+	s.Run(time.Second)
+	restore := s.home("bob").BackUp()
+	s.transact("ann", 255, addOne("ann"), addOne("bob")).succeeds()
+	s.Run(time.Second)
+	restore()
+	for _, reshard := range []func() step{func() step { return s.split("ann") }, func() step { return s.split("bob") }, s.mergeAll} {
+		reshard().completes()
+		var shards []api.ShardID
+		for _, r := range s.table.Ranges {
+			shards = append(shards, r.Shard)
+		}
+		found, err := trail.Compare(t.Context(), func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+			return s.submit(s.Shard(req.Shard), &wire.Request{Op: &wire.Request_Trail{Trail: req}}).succeeds().reply.GetTrail(), nil
+		}, shards)
+		named := slices.Concat(found.Partial, found.Untold)
+		s.expect(err == nil && len(named) == 1 && len(named[0].Writes) == 2, "it names %d transactions, and ends with %v", len(named), err)
+	}
+}

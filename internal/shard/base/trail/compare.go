@@ -99,7 +99,7 @@ func (c *comparison) follow(ctx context.Context, shard api.ShardID, takesNew boo
 			c.completeSince = max(c.completeSince, page.LeftBehindMs+slackMs)
 		}
 		for _, entry := range page.Entries {
-			c.note(shard, entry, takesNew)
+			c.note(cmp.Or(entry.Ancestor, shard), entry, takesNew)
 		}
 		full := page.Next-c.next[shard] >= pageBytes // A busy shard would never give an empty page.
 		if c.next[shard] = page.Next; !full {

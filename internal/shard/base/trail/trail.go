@@ -5,7 +5,8 @@
 // is applied together with the writes, and so is lost together with them. A transaction is in part if some of its
 // shards have its entry and others lack it (compare.go).
 //
-// A trail is bounded, and ends with its shard at a split or a merge. Nothing but the operator's report depends on it.
+// A trail is bounded, and goes to the shard's children at a split or a merge (bequest.go).
+// Nothing but the operator's report depends on it.
 package trail
 
 import (

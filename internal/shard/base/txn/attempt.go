@@ -97,7 +97,7 @@ func (t *transaction) begin(sites []*site) {
 
 func (a *attempt) trailEntry() *api.TrailEntry {
 	entry := &api.TrailEntry{Leader: a.id.Leader, Sequence: a.id.Sequence, RequestId: a.writes.RequestId}
-	entry.TimeMs = a.home.term.Wall().UnixMilli()
+	entry.TimeMs = a.home.term.ClusterTime().UnixMilli()
 	for _, s := range a.sites {
 		for _, part := range s.parts {
 			if part.Write.Op != api.WriteRequest_CHECK {

@@ -16,8 +16,8 @@ from one that never will. Either version of the record could so be a wrong answe
 **A unique index without its majority cannot be dropped.** Its shard may be cut off and still deny lookups, so the table must go on
 claiming values there. [Each miss would need a lease or a round trip](../features/dropping.md#why-a-drop-cannot-end-during-the-partition).
 
-**A merge that waits for one parent holds the others' writes.** [A fix is known](../cluster/resharding-tables.md#what-is-left).
-It changes who decides a cutover, and would need its own model.
+**A merge that waits for one parent holds the others' writes.** [A fix was modelled](../cluster/resharding-tables.md#what-is-left).
+It changes who decides a cutover, and its model breaks at a restore of the child.
 
 **The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
 just like one that has taken it and is about to die. `watch` therefore [keeps its last MiB](bug-watch-cursor-passes-its-pipe.md)

@@ -52,7 +52,7 @@ func TestAComparisonOfTrailsSaysThatReshardingHasEndedSome(t *testing.T) {
 	s.expect(s.compareTrails("ann", "bob").CompleteSinceMs == 0, "a split before any transaction makes the list incomplete")
 	s.mergeAll().completes()
 	s.split("ann").completes()
-	s.expect(s.compareTrails("ann").CompleteSinceMs > 0, "the list passes for complete")
+	s.expect(s.compareTrails("ann", "bob").CompleteSinceMs > 0, "the list passes for complete")
 }
 
 // The trails take several pulls, and most transactions have keys in both children.

@@ -96,3 +96,40 @@ though the tests of trims need that only for `cursor_expired`. Nothing hides beh
 | `retry-lacks-old-record` and `undo-not-left` take `used for a different write`. | **As strict.** The product now refuses a retry whose record it cannot recall, and both scenarios fail on that refusal. Schedules alone also catch both, at seed 2, as `P1 broken`. |
 | `TestAHoleThatSwallowedTheRestartIsNotMendedFromAnAbandonedDisk` | **Stricter.** Its first two rounds are the old test. We saw it catch `mended-from-another-history`. |
 | `format-5.txt` | **As strict.** It gains three fields, and loses none. |
+
+## A third review, from `39b75c8d` to `4e3d0dd0`
+
+Another model, which wrote none of them, read the changed and deleted lines of tests, checkers, models and planted bugs. Verdicts come from reading, unless a run is named.
+
+### Looser, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `renewRetired`, added after restore 23 failed | The operator emptied a retired node after 5 s of any problem. That would have ended, and hidden, a stall which that node caused. | It acts only if the other nodes are too few for the replicas, and no shard waits for this one. Restores 1 to 60 pass. **That such a machine needs an operator is still a loss of availability.** |
+| `NoLineThatAReaderHasYetToDealWithPassesForSafe` | The cursor could pass any number of lines that the reader had not asked for, if they were kept. Nothing delivered them again. | Its successor demands that bound, and makes the next run. |
+| S3 of test/outside | One more failure of `status` skipped the whole demand. | It excuses nothing. We did not run this. |
+
+### Still looser
+
+- **`settle` lets a copy take up to 900 s, where `dd52f38e` allowed 180 s,** and a pause of 5 s at the deadline, where that allowed 1 s. A sound seed needs 209 s.
+  It is stricter elsewhere: each cursor must get further all along, and no other problem borrows 45 s from a copy. The pace is the same, and tiny pulls have none in either.
+  Schedules catch `pull-cursor-cut-short` again, at seed 13.
+- **`NeedlessInJoint` still excuses a wait for the newcomer in schedules,** though that is mended. Only its own test and a script hold the fix.
+- **`TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica` plays the host,** so it would pass if the host no longer called `AnswerInPlace`.
+
+### Sound
+
+| Change | Verdict |
+|---|---|
+| The bound on `life.unseen` | **As strict.** Every caller takes an unseen record as an excuse, a possible holder or an optional step. States that were seen are never cut. |
+| The rest of S3 and S4 | **Stricter.** They cover shards made during the first outage, choose a partner, and ask clients as well as `status`. S3 leaves out shards made after the second death, and scans only the users' tables. |
+| `mustServe`, `noteRevealed`, `checkTrim`, `RealBounds`, `settle`'s wait for mending, the upgrade's `try` | **Stricter.** Each adds a demand or drops a retry. |
+| Tests of backups, their stores, bookmarks, CSV, trails, projections, SELECT, Compose and revocations | **As strict or stricter.** They gain cases, or follow a signature. |
+| The catalog's tests of absent founders | **Rightly changed** with the rule that a founder keeps the vote that it has elsewhere. |
+| Former expected failures: testimony in parts, a quiet segment, a unique rebuild, a dropped voter, a joint group's newcomer, `ItemCount`, middling writes | **Stricter.** Each demands what it lacked. |
+| A former one: a failed `BatchWriteItem` | **Changed with its rule.** It wanted nothing written. The call now succeeds and lists the refused item as unprocessed, whose retry fails. |
+| A former one: an adopted history that is lost | **Rightly changed.** Its rig took the answering node for lost. A new test holds the other side. |
+| The expected wait for a given-up node has three nodes. | The case of four is now a demand, but only after `--away-after`. |
+| A checker outside the repository sends `IfAbsent()` by the Go client, where it sent `IfVersion(0)`. | **As strict.** Its load does that for a put after `not_found`. Both mean the same there, and have the same fingerprint, and its record and rules are unchanged. Only HTTP still sends version 0. The need for it shows that a program for 0.1.0 can break. |
+
+We hunted all 21 planted bugs that are new or changed, and each was caught.

@@ -9,7 +9,7 @@
 
 **What an operator can try.** None of this was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up. For the third, drop the index and create it again.
 
-**Test.** `TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists` stages the state in which the first trace ends. That one is mended: an unwitnessed replica of the catalog now lets the node say that it has no such member, as it already did beside a give-up. The canvass that follows hears of any view that still has the plan. No test shows the other two.
+**Test.** `TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists` stages the state in which the first trace ends. That one is mended: an unwitnessed replica of the catalog now lets the node say that it has no such member, as it already did beside a give-up. The canvass that follows hears of any view that still has the plan. `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` stages the end of the second, and is expected to fail. No test shows the third, whose seed still stalls at `3d327732`.
 A test used to play the seeds themselves, but each change of timing shifts them. The second has passed since `bfb25a82`, and the first and third stall only up to `07279f2b`. Nothing suggests that they are fixed.
 
 ## Two more, at `a369dac4`

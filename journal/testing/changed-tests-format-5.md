@@ -116,6 +116,9 @@ Another model, which wrote none of them, read the changed and deleted lines of t
   Schedules catch `pull-cursor-cut-short` again, at seed 13.
 - **`NeedlessInJoint` still excuses a wait for the newcomer in schedules,** though that is mended. Only its own test and a script hold the fix.
 - **`TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica` plays the host,** so it would pass if the host no longer called `AnswerInPlace`.
+- **`TestAGiveUpForgetsNoSplitThatANodeKnowsOf` has `--away-after=1h` for 4 s,** since it failed under load. Its demands are the same, and it now always stages its own case.
+  It no longer meets a survivor whose replica was rebuilt elsewhere. We ran that once, with 4 s and a pause of 12 s. The catalog was still down 15 s after the others' return,
+  and `status` offered the same give-up again. That was recorded, and no record was lost. So a give-up that misses every surviving member must be repeated.
 
 ### Sound
 

@@ -38,7 +38,11 @@ type fake struct {
 	changes []LoggedChange
 
 	sent             []*wire.Envelope
+	sentTo           []api.NodeID
 	emptied, founded bool
+	left             bool
+	// awaitingSync is run only by a test that stands in for the disk.
+	awaitingSync []func()
 }
 
 // newRig makes a replica that is normal. It has no group unless the plan has founders.
@@ -96,13 +100,16 @@ func (f *fake) Term() api.Term                     { return f.terms[len(f.terms)
 func (f *fake) Led() bool                          { return false }
 func (f *fake) ChangesAfter(uint64) []LoggedChange { return f.changes }
 
-func (f *fake) Send(_ api.NodeID, e *wire.Envelope) { f.sent = append(f.sent, e.CloneVT()) }
-func (f *fake) Soon(then func())                    { then() }
-func (f *fake) Empty()                              { f.emptied = true }
-func (f *fake) FoundAnew()                          { f.founded = true }
+func (f *fake) Send(to api.NodeID, e *wire.Envelope) {
+	f.sent, f.sentTo = append(f.sent, e.CloneVT()), append(f.sentTo, to)
+}
+
+func (f *fake) AfterSync(then func()) { f.awaitingSync = append(f.awaitingSync, then) }
+func (f *fake) Soon(then func())      { then() }
+func (f *fake) Empty()                { f.emptied = true }
+func (f *fake) FoundAnew()            { f.founded = true }
 
 func (*fake) SetMeta([]byte)                            {}
-func (*fake) AfterSync(func())                          {}
 func (*fake) RetireRaft()                               {}
 func (*fake) StartRaft()                                {}
 func (*fake) EnterRaft(api.Term)                        {}

@@ -21,13 +21,21 @@ type GetResult struct {
 }
 
 // WriteAll makes any number of writes, many at once, and returns a result for each. It is no transaction, and has no order.
-// More than 1,000 are made as [Client.BulkWrite] makes them.
+// They are sent as fast as the link carries them. More than 1,000 are made as [Client.BulkWrite] makes them.
 func (t Table) WriteAll(ctx context.Context, writes ...Write) []WriteResult {
 	if len(writes) > api.MaxBatch {
 		return t.writeInBulk(ctx, writes)
 	}
 	return atOnce(writes, func(w Write) WriteResult {
-		commit, err := t.write(ctx, w)
+		req, err := w.request(t.name)
+		if err != nil {
+			return WriteResult{Err: err}
+		}
+		reply, err := t.client.data.WritePaced(ctx, req)
+		if err != nil {
+			return WriteResult{Err: err}
+		}
+		commit, err := t.committed(reply)
 		return WriteResult{commit, err}
 	})
 }

@@ -35,7 +35,7 @@ import (
 // final at first. Its line and the rest of its run are held back until all others are done, and then go one by one.
 
 const (
-	// writers is how many single writes are in flight at once.
+	// writers is how many single writes are in flight at once, or wait for room on the link.
 	writers = 1024
 	// setbackPause keeps a writer from hurrying from one refusal for overload to the next.
 	setbackPause = 20 * time.Millisecond
@@ -299,9 +299,15 @@ func (r *importer) addWitness(l *line, token string) {
 // try sends a line once, unless a bulk write has just done so.
 func (r *importer) try(ctx context.Context, l *line, retry bool) (*api.WriteReply, error) {
 	answer := l.answer
-	switch l.answer = nil; {
-	case answer == nil: // A write that is abandoned would be in doubt.
-		return r.Cluster.Write(context.WithoutCancel(ctx), r.request(l, retry))
+	if l.answer = nil; answer == nil {
+		// As a bulk write it waits for room on the link. It is never abandoned, since it would be in doubt.
+		answer = r.Cluster.BulkWrite(context.WithoutCancel(ctx), []*api.WriteRequest{r.request(l, retry)}, ctx.Done())[0]
+	}
+	switch {
+	case answer == nil && retry:
+		return nil, fmt.Errorf("%w (%w)", api.Errorf(api.Error_OUTCOME_UNKNOWN, "it was not sent again"), ctx.Err())
+	case answer == nil:
+		return nil, ctx.Err()
 	case answer.Error != nil:
 		return nil, answer.Error
 	}

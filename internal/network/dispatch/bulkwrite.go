@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/parallel"
+	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
 
 // Bulk writes go to each shard in groups, which saves a call for each write. That is only the first try. Whatever it
@@ -21,8 +22,6 @@ import (
 const (
 	// So many groups are under way at once, and so many single writes.
 	bulkGroups, bulkSingles = 96, 1024
-	// A client begins with so many groups at once, and keeps to that on a slow link. More would time out together.
-	leastBulkGroups = groupsPerShard + 1
 	// No shard has more groups under way than this. Further ones would only wait there, and use up their time.
 	groupsPerShard = 4
 )
@@ -55,13 +54,17 @@ type writeGroup struct {
 func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult {
 	b := &bulkWriter{Dispatcher: d, view: d.View(), writes: writes, results: make([]*api.WriteResult, len(writes))}
 	b.stop = stop
+	if len(writes) == 1 { // It has no company to gain from.
+		b.sendSingle(ctx, 0, writes[0], b.stopped)
+		return b.results
+	}
 	var calls errgroup.Group
 	calls.SetLimit(bulkGroups)
 	groups, alone := b.group()
 	for _, g := range groups {
 		calls.Go(func() error {
 			g.slots <- struct{}{}
-			b.whenLinkHasRoom(ctx, g.bytes, func() error { return b.sendGroup(ctx, g) })
+			b.sendGroup(ctx, g)
 			<-g.slots
 			return nil
 		})
@@ -70,31 +73,12 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	calls.SetLimit(bulkSingles)
 	for _, at := range alone {
 		calls.Go(func() error {
-			b.whenLinkHasRoom(ctx, writes[at].SizeVT(), func() error { return b.sendAlone(ctx, at) })
+			b.sendSingle(ctx, at, writes[at], b.stopped)
 			return nil
 		})
 	}
 	_ = calls.Wait()
 	return b.results
-}
-
-// whenLinkHasRoom calls send, which sends so many bytes and reports whether that has failed.
-func (b *bulkWriter) whenLinkHasRoom(ctx context.Context, bytes int, send func() error) {
-	send = sync.OnceValue(send)
-	_ = b.groups.DoHeavy(ctx, 1+(bytes-1)/api.MaxBulkBytes, func(context.Context) error { return send() })
-	_ = send() // If the caller has left during the wait for room, the writes get that as their results.
-}
-
-// sendAlone takes a write that suits no group, and returns an error if no shard has answered it.
-func (b *bulkWriter) sendAlone(ctx context.Context, at int) error {
-	if b.stopped() {
-		return nil
-	}
-	b.sendSingle(ctx, at, b.writes[at])
-	if err := b.results[at].Error; err.GetCode() == api.Error_UNAVAILABLE || err.GetCode() == api.Error_OUTCOME_UNKNOWN {
-		return err
-	}
-	return nil
 }
 
 // group returns the groups in an order in which the shards take turns, and the places of the writes that suit none.
@@ -132,18 +116,10 @@ func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 	return groups, alone
 }
 
-// sendGroup gives each write its result, and returns why the group's own call has failed, if it has.
-func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) error {
-	if b.stopped() {
-		return nil
-	}
-	req, now := &api.BulkWriteRequest{Writes: make([]*api.WriteRequest, len(g.places))}, b.TimeForIDs()
-	for i, at := range g.places {
-		if req.Writes[i] = b.writes[at]; len(req.Writes[i].RequestId) == 0 {
-			req.Writes[i] = copyWrite(new(api.WriteRequest), b.writes[at], drawID(now).Bytes())
-		}
-	}
-	reply, err := b.call(ctx, g.shard, req)
+// sendGroup gives each write its result.
+func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
+	req := &api.BulkWriteRequest{}
+	reply, err := b.call(ctx, g, req)
 	var retries sync.WaitGroup
 	defer retries.Wait()
 	for i, at := range g.places {
@@ -158,30 +134,51 @@ func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) error {
 		case inDoubt:
 			retry := copyWrite(new(api.WriteRequest), req.Writes[i], req.Writes[i].RequestId)
 			retry.Retry = true
-			retries.Go(func() { b.sendSingle(ctx, at, retry) })
+			retries.Go(func() { b.sendSingle(ctx, at, retry, func() bool { return false }) }) // To stop would leave it in doubt.
 		case refusal.Code == api.Error_OVERLOADED, refusal.Final() && refusal.Code != api.Error_INVALID:
 		case b.stopped():
 			b.results[at] = nil
 		default: // The write has not taken effect. It may need another leader, another shard or another id.
-			retries.Go(func() { b.sendSingle(ctx, at, b.writes[at]) })
+			retries.Go(func() { b.sendSingle(ctx, at, b.writes[at], b.stopped) })
 		}
 	}
-	return err
+}
+
+// identified returns a group's writes, each with a request id.
+func (b *bulkWriter) identified(g *writeGroup) []*api.WriteRequest {
+	writes, now := make([]*api.WriteRequest, len(g.places)), b.TimeForIDs()
+	for i, at := range g.places {
+		if writes[i] = b.writes[at]; len(writes[i].RequestId) == 0 {
+			writes[i] = copyWrite(new(api.WriteRequest), b.writes[at], drawID(now).Bytes())
+		}
+	}
+	return writes
 }
 
 // call sends a group. A busy shard may not get round to it in time. If other groups have been answered meanwhile the
 // cluster is only slow, so it is sent again: as single writes it would take the time of other clients.
-func (b *bulkWriter) call(ctx context.Context, shard api.ShardID, req *api.BulkWriteRequest) (*api.NativeReply, error) {
+func (b *bulkWriter) call(ctx context.Context, g *writeGroup, req *api.BulkWriteRequest) (*api.NativeReply, error) {
 	for {
-		answered, k := b.answered.Load(), b.newCall()
-		k.request.BulkWrite = req
-		// A shard keeps its range for life, so where the first write still goes, they all do.
-		reply, err := k.do(ctx, func(view *topology.View) (target, error) {
-			to, err := writeLocator(req.Writes[0])(view)
-			if err == nil && to.shard != shard {
-				err = errResharded
+		var reply *api.NativeReply
+		answered := b.answered.Load()
+		err := b.inTurn(ctx, g.shard, g.bytes, req.Retry, func(turn window.Turn) (err error) {
+			if b.stopped() {
+				return errStopped
 			}
-			return to, err
+			if req.Writes == nil { // The wait may have been long, and an id has its time in it.
+				req.Writes = b.identified(g)
+			}
+			k := b.newCall()
+			k.request.BulkWrite, k.turn = req, turn
+			// A shard keeps its range for life, so where the first write still goes, they all do.
+			reply, err = k.do(ctx, func(view *topology.View) (target, error) {
+				to, err := writeLocator(req.Writes[0])(view)
+				if err == nil && to.shard != g.shard {
+					err = errResharded
+				}
+				return to, err
+			})
+			return err
 		})
 		if err == nil {
 			b.answered.Add(1)
@@ -203,7 +200,13 @@ func (b *bulkWriter) stopped() bool {
 	}
 }
 
-func (b *bulkWriter) sendSingle(ctx context.Context, at int, req *api.WriteRequest) {
-	reply, err := contained(ctx, b.Write, req, api.Error_OUTCOME_UNKNOWN)
-	b.results[at] = &api.WriteResult{Reply: reply, Error: err}
+// sendSingle gives a write its result, which is nil if it is stopped before its turn.
+func (b *bulkWriter) sendSingle(ctx context.Context, at int, req *api.WriteRequest, stopped func() bool) {
+	write := func(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+		return b.writePaced(ctx, req, stopped)
+	}
+	b.results[at] = nil
+	if reply, err := contained(ctx, write, req, api.Error_OUTCOME_UNKNOWN); err != errStopped {
+		b.results[at] = &api.WriteResult{Reply: reply, Error: err}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
+	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	// maxMargin is how much sooner than the caller a shard gives up, so that its
 	// reason arrives in time, also from a busy node. A short call spares a fifth.
 	maxMargin = 500 * time.Millisecond
+	// failoverTime is what a call keeps of its timeout to find another leader, however slow the link may be.
+	failoverTime = 2 * time.Second
 )
 
 // A locator finds a request's shard by a copy of the catalog.
@@ -71,6 +74,8 @@ type call struct {
 	view               *topology.View
 	target             target
 	lastSend, deadline time.Time
+	// turn is zero unless the call has waited for room on the link: see paced.go.
+	turn window.Turn
 	// stripe is nil until the call has first been given to a router.
 	stripe *stripe
 
@@ -112,7 +117,7 @@ func (d *Dispatcher) newCall() *call {
 func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error) {
 	task.MayWait(ctx)
 	now := time.Now()
-	k.prepare(ctx, locate, now, k.owner.Deadline(ctx, now))
+	k.prepare(ctx, locate, now, k.owner.Deadline(ctx, now.Add(k.turn.Extra)))
 	return k.result(ctx, k.run(ctx))
 }
 
@@ -120,6 +125,7 @@ func (k *call) prepare(ctx context.Context, locate locator, now, deadline time.T
 	timeout := min(deadline.Sub(now), MaxDuration)
 	k.request.Account = uint64(quota.FromContext(ctx))
 	k.locator, k.deadline = locate, now.Add(timeout)
+	k.turn.Crossing = min(k.turn.Crossing, max(timeout/2, timeout-failoverTime))
 	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
 }
 
@@ -229,7 +235,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Writes(), Retry: retry, Dwell: k.dwell(),
+		Write: k.request.Writes(), Retry: retry, Dwell: max(k.dwell(), k.turn.Crossing),
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {

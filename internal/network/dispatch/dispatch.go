@@ -8,6 +8,7 @@
 //	changes.go           reading a change feed from all of a table's shards
 //	consumers.go         telling the catalog how far its readers are
 //	load.go              filling a table that is being restored
+//	paced.go             fitting many writes to the link
 //	catalog.go           the copy of the catalog
 //	unfinished.go        queries to an index that is being built
 //	call.go              one call, on its caller's goroutine
@@ -100,15 +101,17 @@ type Dispatcher struct {
 	busy       busyKeys
 	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64
-	// loads paces the batches of a restore, and groups those of bulk writes.
-	loads, groups *window.Window
+	// loads paces the batches of a restore, and uploads the writes that are made many at once.
+	loads   *window.Window
+	uploads *window.Upload[api.ShardID]
 }
 
 // New returns a dispatcher with an empty copy of the catalog. It contacts nobody.
 func New(config Config) *Dispatcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
-	d := &Dispatcher{loads: window.New(), groups: window.NewSteady(leastBulkGroups), config: config, crew: stopper.New()}
+	d := &Dispatcher{loads: window.New(), config: config, crew: stopper.New()}
+	d.uploads = window.NewUpload(config.Timeout, d.isOut)
 	if config.Loop == nil {
 		d.stripes = make([]stripe, sharedStripes)
 	} else {

@@ -190,6 +190,12 @@ func (r *Router) search(rt *route) {
 
 func (r *Router) lacksLeader(rt *route) bool { return rt.parked > 0 || r.reach(rt.leader) >= Suspect }
 
+// IsOut reports whether a shard's calls are waiting for a leader to be found, and not just for a moment.
+func (r *Router) IsOut(shard api.ShardID) bool {
+	rt := r.routes[shard]
+	return rt != nil && (rt.parked > 0 || r.lacksLeader(rt) && rt.probes >= outageAfterProbes)
+}
+
 func (r *Router) probeDue(rt *route) time.Duration {
 	switch {
 	case r.lacksLeader(rt):

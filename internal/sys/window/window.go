@@ -1,6 +1,7 @@
 // Package window fits a bulk transfer to its link. Large calls that share a slow link time out together, and
 // their replies still fill it ahead of the calls that are made again. So a transfer begins with few calls at once,
-// makes more while they are quick, and has fewer and longer ones once they are slow.
+// makes more while they are quick, and has fewer and longer ones once they are slow. That is a Window.
+// Writes, whose sizes are known and differ widely, share an Upload, which counts their bytes.
 package window
 
 import (
@@ -26,9 +27,6 @@ type Window struct {
 	// next is held by the one call that waits for room, so that the others go by the width at their own turns.
 	next, room *semaphore.Weighted
 
-	// floor is 0, or the least width of a window that takes no failure for a sign of a slow link.
-	floor int64
-
 	mu    sync.Mutex
 	width int64
 	// timeout is 0 while the calls' own is enough.
@@ -40,26 +38,12 @@ func New() *Window {
 	return &Window{next: semaphore.NewWeighted(1), room: semaphore.NewWeighted(room), width: firstWidth}
 }
 
-// NewSteady returns a window for calls that must go on beside others which fail, such as those to a dead shard. It
-// is never narrower than floor, and lengthens no timeout. Only a slow success narrows it.
-func NewSteady(floor int64) *Window {
-	w := New()
-	w.floor, w.width = floor, floor
-	return w
-}
-
 // Do makes a call once there is room. The call must have a timeout of its own, which the deadline of its context replaces.
 func (w *Window) Do(ctx context.Context, call func(context.Context) error) error {
-	return w.DoHeavy(ctx, 1, call)
-}
-
-// DoHeavy is Do for a call that carries as much as several others.
-func (w *Window) DoHeavy(ctx context.Context, weight int, call func(context.Context) error) error {
 	if err := w.next.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	part, _ := w.terms()
-	part = min(part*int64(weight), room)
 	err := w.room.Acquire(ctx, part)
 	if w.next.Release(1); err != nil {
 		return err
@@ -85,14 +69,11 @@ func (w *Window) terms() (part int64, timeout time.Duration) {
 func (w *Window) note(took time.Duration, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.floor > 0 {
-		took *= 2 // Its calls get no more time, so it keeps further from their timeouts.
-	}
 	switch {
-	case took < quick && err == nil, w.floor > 0 && err != nil:
+	case took < quick && err == nil:
 		w.width = min(w.width+1, maxWidth)
 	case took >= slow:
-		if w.width = max(w.width/2, w.floor, 1); err != nil {
+		if w.width = max(w.width/2, 1); err != nil {
 			w.timeout = max(w.timeout, took, min(2*took, maxTimeout))
 		}
 	}

@@ -209,13 +209,20 @@ func TestABulkWriteBeginsWithFewGroupsAtOnce(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
+	began := time.Now()
 	f.dial(patient).BulkWrite(ctx, writes, ctx.Done())
-	groups := map[string]bool{}
+	took := time.Since(began)
+	groups, bytes := map[string]bool{}, 0
 	for _, req := range f.requests() {
-		groups[string(req.BulkWrite.Writes[0].Fields)] = true
+		if first := string(req.BulkWrite.Writes[0].Fields); !groups[first] {
+			groups[first] = true
+			for _, w := range req.BulkWrite.Writes {
+				bytes += w.SizeVT()
+			}
+		}
 	}
-	if len(groups) > 5 {
-		t.Errorf("%d groups were sent at once", len(groups))
+	if bytes > (1+int(took/time.Second))*32<<10 {
+		t.Errorf("%d groups with %d bytes were sent in %v", len(groups), bytes, took)
 	}
 }
 

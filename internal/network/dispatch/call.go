@@ -235,7 +235,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Writes(), Retry: retry, Dwell: max(k.dwell(), k.turn.Crossing),
+		Write: k.request.Writes(), Retry: retry, Dwell: max(k.dwell(), k.turn.Crossing), Crossing: k.turn.Crossing,
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {

@@ -37,6 +37,8 @@ type Call struct {
 
 	// Dwell is how long the shard holds the request on purpose, which is no sign of trouble.
 	Dwell time.Duration
+	// Crossing is how long a try may take to arrive, behind the others that its caller is sending.
+	Crossing time.Duration
 	// Bytes is the size of a try, if that is known. Request.Send may set it.
 	Bytes int
 	// Write marks a client's write, which takes effect once under its request id.

@@ -230,10 +230,13 @@ func (r *Router) probeAll() {
 	}
 }
 
-// spares reports whether a large call is to be no probe now. Its leader may seem silent only because the link is full, and copies would keep it so.
+// spares reports whether a large call, or one behind many others, is to be no probe now. Its leader may seem silent only because the link is full, and copies would keep it so.
 func (c *Call) spares(now time.Duration) bool {
-	return c.Bytes > largeBytes && !c.parked && c.find(c.route.leader, 0) >= 0 &&
-		now < c.probedAt+c.Dwell+min(time.Duration(c.Bytes)*pausePerByte, maxLargePause)
+	pause := c.Crossing
+	if c.Bytes > largeBytes {
+		pause = c.Dwell + min(time.Duration(c.Bytes)*pausePerByte, maxLargePause)
+	}
+	return now < c.probedAt+pause && !c.parked && c.find(c.route.leader, 0) >= 0
 }
 
 // probe sends one of the waiting calls to every replica that does not have it. The next probe follows after a

@@ -884,7 +884,9 @@ type Progress struct {
 	ThroughMs int64  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
 	LagMs     uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// When the catalog heard this.
-	HeardMs       int64 `protobuf:"varint,5,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	HeardMs int64 `protobuf:"varint,5,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	// For the catalog alone: whose credentials have noted a consumer's, or 0 if that is not known.
+	Owner         uint64 `protobuf:"varint,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +952,13 @@ func (x *Progress) GetLagMs() uint64 {
 func (x *Progress) GetHeardMs() int64 {
 	if x != nil {
 		return x.HeardMs
+	}
+	return 0
+}
+
+func (x *Progress) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -1086,14 +1095,15 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\a \x03(\rR\x05pasts\"\x85\x01\n" +
+	"\x05pasts\x18\a \x03(\rR\x05pasts\"\x9b\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x15\n" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x19\n" +
-	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\"J\n" +
+	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
+	"\x05owner\x18\x06 \x01(\x04R\x05owner\"J\n" +
 	"\vLoadRequest\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecordsB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"

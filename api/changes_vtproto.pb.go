@@ -273,6 +273,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.ThroughMs = m.ThroughMs
 	r.LagMs = m.LagMs
 	r.HeardMs = m.HeardMs
+	r.Owner = m.Owner
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -687,6 +688,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.HeardMs != that.HeardMs {
+		return false
+	}
+	if this.Owner != that.Owner {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1488,6 +1492,11 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Owner != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Owner))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HeardMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardMs))
 		i--
@@ -1878,6 +1887,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.HeardMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardMs))
+	}
+	if m.Owner != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Owner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4004,6 +4016,25 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeardMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Owner", wireType)
+			}
+			m.Owner = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Owner |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -145,6 +145,7 @@ func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.
 func (l local) noteProgress(ctx context.Context, progress *api.Progress) error {
 	deadline, _ := ctx.Deadline()
 	note := &wire.CatalogRequest{Op: &wire.CatalogRequest_Progress{Progress: progress}}
-	l.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: note}}, time.Until(deadline), func(*wire.Reply) {})
+	req := &wire.Request{Account: uint64(quota.FromContext(ctx)), Op: &wire.Request_Catalog{Catalog: note}}
+	l.Host.Call(api.CatalogShard, req, time.Until(deadline), func(*wire.Reply) {})
 	return nil
 }

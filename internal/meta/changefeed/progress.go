@@ -18,10 +18,11 @@ func AsOf(view *topology.View, noted []*api.Progress, now time.Time) (current []
 		if p.Table != "" && view.TableNamed(p.Table).GetChanges() == nil {
 			continue
 		}
-		if schema.CheckProgress(p) != nil { // Version 0.1.0 stored any name.
+		if p.Owner == 0 && schema.CheckProgress(p) != nil { // Version 0.1.0 stored any name.
 			continue
 		}
 		p = p.CloneVT()
+		p.Owner = 0
 		if p.Table == "" || now.Sub(time.UnixMilli(p.HeardMs)) > 3*NoteInterval {
 			p.LagMs = uint64(max(now.UnixMilli()-p.ThroughMs, 0))
 		}

@@ -122,7 +122,7 @@ func (r *feedReader) page() (*api.ChangesReply, error) {
 		now := time.Now()
 		if page := r.reader.Page(now); page != nil {
 			if r.reader.KnowsLag() {
-				r.noteConsumer(r.req, page.LagMs)
+				r.noteConsumer(r.life, r.req, page.LagMs)
 			}
 			return page, nil
 		}

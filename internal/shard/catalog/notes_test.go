@@ -1,8 +1,7 @@
 package catalog
 
 import (
-	"errors"
-	"slices"
+	"bytes"
 	"strconv"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -31,21 +29,45 @@ func TestOneReaderCannotHideAnothersLag(t *testing.T) {
 	w := worldWithOrders(t, 3)
 	l := w.leader.(*leader)
 	l.change(func(e *edit) { e.table(w.orders().Id).Changes = &api.ChangeRetention{} })
-	note := func(account, lagMs uint64) {
+	l.change(func(e *edit) {
+		for id, name := range map[uint32]string{1: "first", 2: "second"} {
+			e.apiKeys[id] = &api.APIKey{Id: id, Name: name, Hash: bytes.Repeat([]byte{byte(id)}, 32)}
+		}
+	})
+	note := func(account uint64, name string, lagMs uint64) {
 		w.run(changefeed.NoteInterval)
 		r := shard.NewRequest(&wire.Request{Account: account}, shard.Address{}, w.now+time.Minute, func(*wire.Reply) {})
-		l.noteProgress(r, &api.Progress{Table: "orders", Name: "billing", LagMs: lagMs})
+		l.noteProgress(r, &api.Progress{Table: "orders", Name: name, LagMs: lagMs, Owner: 1})
 		w.run(time.Second)
 	}
-	lags := func() bool {
-		return slices.ContainsFunc(w.machine.progress, func(p *api.Progress) bool { return p.LagMs > 0 })
+	want := func(name string, lagMs uint64) {
+		t.Helper()
+		var got uint64
+		for _, p := range changefeed.AsOf(w.machine.view, w.machine.progress, time.Time{}) {
+			if p.Name == name {
+				got = p.LagMs
+			}
+		}
+		if got != lagMs {
+			t.Errorf("%s is %d ms behind, want %d", name, got, lagMs)
+		}
 	}
-	if note(1, 60_000); !lags() {
-		t.Fatal("the lag was not noted")
+	note(1, "billing", 900)
+	note(2, "billing", 1)
+	want("billing", 900)
+	want("billing@second", 1)
+
+	for i := range maxNoted + 1 {
+		note(2, "other"+strconv.Itoa(i), 1)
 	}
-	var hidden error
-	if note(2, 0); !lags() {
-		hidden = errors.New("another key's note has replaced it")
+	if want("billing", 900); len(w.machine.progress) != maxNoted+1 {
+		t.Errorf("the catalog keeps %d notes", len(w.machine.progress))
 	}
-	xfail.Known(t, "any reader of a table can set a consumer's lag", hidden)
+
+	// A consumer whose key is replaced leaves no false alarm behind.
+	note(2, "billing", 2)
+	l.change(func(e *edit) { _ = l.revokeAPIKey(e, "first", &wire.AlterOutcome{}) })
+	note(2, "billing", 3)
+	want("billing", 3)
+	want("billing@second", 0)
 }

@@ -190,10 +190,11 @@ func (r *Router) search(rt *route) {
 
 func (r *Router) lacksLeader(rt *route) bool { return rt.parked > 0 || r.reach(rt.leader) >= Suspect }
 
-// IsOut reports whether a shard's calls are waiting for a leader to be found, and not just for a moment.
+// IsOut reports whether a shard's calls are waiting for a leader to be found. One that is only suspect
+// does not count: on a full link most are, and their calls are still on their way.
 func (r *Router) IsOut(shard api.ShardID) bool {
 	rt := r.routes[shard]
-	return rt != nil && (rt.parked > 0 || r.lacksLeader(rt) && rt.probes >= outageAfterProbes)
+	return rt != nil && rt.parked > 0
 }
 
 func (r *Router) probeDue(rt *route) time.Duration {

@@ -490,3 +490,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
 - [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
+- [An import's retries and single writes went round its window](bug-retries-go-round-the-window.md)
+- [Any reader could set or push out a consumer's lag](bug-reader-hides-anothers-lag.md)

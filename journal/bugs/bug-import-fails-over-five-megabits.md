@@ -14,4 +14,4 @@ sent twice. At 10 Mbit/s, 20 MB of records of 200 KB took 20 s and 24 MB, and ha
 window alone did not end in 120 s, nor did it together with more patience for a silent node. The cost is that a large group waits
 two seconds longer for a frozen leader.
 
-**Test.** `TestABulkWriteBeginsWithFewGroupsAtOnce` and `TestOnlySlowSuccessesNarrowASteadyWindow`.
+**Test.** `TestABulkWriteBeginsWithFewGroupsAtOnce`. [A window of bytes](bug-retries-go-round-the-window.md) has since replaced this one.

@@ -13,7 +13,7 @@
 | Nodes of format 3 lack `watchSilence` | Real. Upgraded nodes now refuse such a node's order if they have heard the lost ones within ten seconds. Lost nodes that still run that program know of no absence, however long the watch, and no later program can change that. | By reading only |
 | A node of format 3 takes a give-up under revoked credentials | Stays, for the same reason. It is a node that has stayed up behind a cut, and upgraded ones judge the order's account again. No code was written. | By reading only |
 | `answerTo` hides `Copied` at format 3 | A node of that format could not read the field. The copy still joins no canvass and ends no recovery of its own, so it takes a rebooted partner on an old disk while the catalog serves. That is what format 3 did with any copy. | By reading only |
-| Any reader can forge or evict a consumer's lag | Real, and open. A note has no owner, and those that a feed's pages send name no key. With an owner, a consumer whose key is replaced would raise a false alarm for a week. No fix was tried. | `TestOneReaderCannotHideAnothersLag` is expected to fail. |
+| Any reader can forge or evict a consumer's lag | Real, and [fixed](../bugs/bug-reader-hides-anothers-lag.md). | `TestOneReaderCannotHideAnothersLag` |
 
 ## An old backup that gives up the live nodes
 

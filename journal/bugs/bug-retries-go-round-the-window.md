@@ -1,0 +1,21 @@
+# An import's retries and single writes went round its window
+
+**Who found it.** The test of the fixes to imports.
+
+**How it showed.** At 10 Mbit/s, an import of 20 MB that was killed and run again failed after 90 MB. At 2 Mbit/s a plain one failed.
+
+**Cause.** [The window](bug-import-fails-over-five-megabits.md) counted groups and not bytes, and failures widened it. Retries,
+later lines of a key and a `WriteAll` of up to 1,000 writes did not use it.
+
+**Fix.** All of them wait in `window.Upload`. It allows about the bytes that were answered in the last second, and gives
+bytes beyond that the time which they need at 300 kbit/s. A call is not copied to followers while it may still be crossing.
+The bytes of a shard without a leader do not count.
+
+**Failed tries.** Copying small calls as soon as their leader was suspect carried 43 MB for 10 MB. Not counting the bytes for
+a suspect leader failed at 1 Mbit/s, where lost packets make every node suspect.
+
+**Test.** `TestAnUploadFillsAnyLinkAndNoCallTimesOut` and `TestDeadDestinationsStopNoOthersAndFailTogether`.
+`TestABulkWriteBeginsWithFewGroupsAtOnce` now bounds bytes, at 32 KiB a second, where it allowed five groups of any size.
+
+**Cost.** After an idle second, a `WriteAll` of over 32 KiB takes a few more round trips. Its first large writes wait longer for a
+frozen leader, and fail later at a dead shard: by up to 22 s for the largest records.

@@ -7,12 +7,13 @@
 **Cause.** [The window](bug-import-fails-over-five-megabits.md) counted groups and not bytes, and failures widened it. Retries,
 later lines of a key and a `WriteAll` of up to 1,000 writes did not use it.
 
-**Fix.** All of them wait in `window.Upload`. It allows about the bytes that were answered in the last second, and gives
+**Fix.** All of them wait in `window.Upload`. It allows about the bytes that are answered in a second, and gives
 bytes beyond that the time which they need at 300 kbit/s. A call is not copied to followers while it may still be crossing.
 The bytes of a shard without a leader do not count.
 
 **Failed tries.** Copying small calls as soon as their leader was suspect carried 43 MB for 10 MB. Not counting the bytes for
-a suspect leader failed at 1 Mbit/s, where lost packets make every node suspect.
+a suspect leader failed at 1 Mbit/s, where lost packets make every node suspect. Twice the room let calls wait for
+nearly the three seconds after which they are copied, and some runs at 10 Mbit/s then drowned in copies.
 
 **Test.** `TestAnUploadFillsAnyLinkAndNoCallTimesOut` and `TestDeadDestinationsStopNoOthersAndFailTogether`.
 `TestABulkWriteBeginsWithFewGroupsAtOnce` now bounds bytes, at 32 KiB a second, where it allowed five groups of any size.

@@ -16,6 +16,8 @@ const (
 	slowestByte = 8 * time.Second / 300_000
 	// maxGain bounds the room that an answer makes, as a multiple of its call's bytes.
 	maxGain = 2
+	// A call waits on the link for up to maxGain spans, and is late after so many. Lost packets need the margin.
+	crossingSpans = 3 * maxGain
 	// The room that answers have made lapses in so many steps.
 	steps = 8
 	// reviewEvery is how often a call that waits looks for calls that no longer use the link.
@@ -26,12 +28,12 @@ const (
 var ErrSilent = errors.New("the calls ahead of this one got no answer")
 
 // Upload bounds the bytes that calls to several destinations have under way on one link. The rule is that they may have
-// about as many as were answered in the last second. So no call waits long on the link, whatever its size.
+// about as many as are answered in a second. So no call waits long on the link, whatever its size.
 //
 // A destination that does not answer must not stop the rest. So none takes more than half of the room, any two may
 // have a call each, and bytes do not count while their destination is out, or once any link would have carried them.
 type Upload[To comparable] struct {
-	// timeout is the calls' own, and span how long an answer makes room: a second, unless the timeout is short.
+	// timeout is the calls' own, and span how long an answer makes room: half a second, unless the timeout is short.
 	timeout, span time.Duration
 	isOut         func(To) bool
 	// next is held by the one call that waits for room on the link. So the destinations take turns.
@@ -73,7 +75,7 @@ type Turn struct {
 // held back, since it cannot be reached.
 func NewUpload[To comparable](timeout time.Duration, isOut func(To) bool) *Upload[To] {
 	return &Upload[To]{
-		timeout: timeout, span: min(max(timeout/5, reviewEvery), time.Second), isOut: isOut,
+		timeout: timeout, span: min(max(timeout/10, reviewEvery), time.Second/2), isOut: isOut,
 		next: semaphore.NewWeighted(1), ended: make(chan struct{}, 1), queues: map[To]*queue{},
 	}
 }
@@ -143,8 +145,8 @@ func (u *Upload[To]) admit(ctx context.Context, to To, q *queue, bytes int) (tur
 		q.bytes += bytes
 		u.count(q, q.counted+bytes)
 		turn.Extra = min(time.Duration(max(u.counted-earned, 0))*slowestByte, maxTimeout)
-		turn.Crossing = min(time.Duration(u.counted)*slowestByte, (maxGain+1)*u.span+turn.Extra)
-		q.crossedAt = now.Add(max(turn.Crossing, u.span))
+		turn.Crossing = min(time.Duration(u.counted)*slowestByte, crossingSpans*u.span+turn.Extra)
+		q.crossedAt = now.Add(max(turn.Crossing, maxGain*u.span))
 		return true
 	})
 	return turn, err

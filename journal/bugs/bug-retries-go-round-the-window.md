@@ -20,3 +20,7 @@ nearly the three seconds after which they are copied, and some runs at 10 Mbit/s
 
 **Cost.** After an idle second, a `WriteAll` of over 32 KiB takes a few more round trips. Its first large writes wait longer for a
 frozen leader, and fail later at a dead shard: by up to 22 s for the largest records.
+On loopback and a very busy host, 100,000 small records took 3.6 and 3.0 s before, and 3.3 and 3.1 s after. Large ones were not timed.
+
+**What is left.** Tiny lines and then 20 MB of large ones still carried 51 MB at 10 Mbit/s. At 1 Mbit/s, ten records of 390 KB
+were all written, but the import then failed. By reading, that is `Import.Verify`, which fetches 16 whole records at once.

@@ -491,3 +491,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`disown` on a full disk, a doubt that came back, and Compose's `init`](bug-three-steps-of-an-operator.md)
 - [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
+- [Three losses that storage still has (open)](left-in-storage.md)

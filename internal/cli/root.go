@@ -17,7 +17,7 @@ import (
 // Main runs the command line and returns the exit code. The first SIGINT or
 // SIGTERM cancels the command's context, and a second one ends the process.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
@@ -26,6 +26,16 @@ func Main() int {
 		return 1
 	}
 	return 0
+}
+
+// stopSignals end a command in good order. They include SIGHUP, which a terminal sends when it closes, unless that is
+// ignored, as under nohup: to ask for it would undo that.
+func stopSignals() []os.Signal {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) {
+		signals = append(signals, syscall.SIGHUP)
+	}
+	return signals
 }
 
 func rootCommand() *cobra.Command {

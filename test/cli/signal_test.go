@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bufio"
 	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,26 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
+
+func TestAHangUpEndsACommandInGoodOrder(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, localtest.Start(t, local.Config{Nodes: 1}))
+	s.ok("table create notes --shards 1 --keep-changes 1h", ``)
+	s.ok("put notes id=1", ``)
+	watch := s.command("watch notes --start snapshot --json")
+	out, err := watch.StdoutPipe()
+	if err != nil || watch.Start() != nil {
+		t.Fatal("the command does not start")
+	}
+	_, _ = bufio.NewReader(out).ReadString('\n')
+	_ = watch.Process.Signal(syscall.SIGHUP)
+	if signal.Ignored(syscall.SIGHUP) { // The tests run under nohup, and the command has inherited that.
+		_ = watch.Process.Signal(syscall.SIGTERM)
+	}
+	if err := watch.Wait(); !watch.ProcessState.Exited() {
+		t.Errorf("it ended with %v", err)
+	}
+}
 
 func TestASignalEndsACommandWhosePipeIsStalled(t *testing.T) {
 	t.Parallel()

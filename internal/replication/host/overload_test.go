@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -83,7 +82,34 @@ func TestAParticipantRefusesANewTransactionWhileItsLinksAreFull(t *testing.T) {
 		}
 	})
 	l.settle()
-	xfail.Known(t, "transactions collapse on full links", taken)
+	if taken != nil {
+		t.Error(taken)
+	}
+}
+
+func TestAHomeOnBusyLinksTakesNoMoreLargeTransactionsThanItFinishes(t *testing.T) {
+	l := newServing(t)
+	l.Host.cfg.LinkWait = func(api.NodeID) time.Duration { return time.Millisecond }
+	refuses := func(bytes int) (refused bool) {
+		writes := &api.TransactRequest{Writes: []*api.WriteRequest{{Fields: make([]byte, bytes)}}}
+		l.Submit(firstLed, &wire.Request{TimeoutMs: 5000, Op: &wire.Request_Transact{Transact: writes}}, nil, func(reply *wire.Reply) {
+			refused = reply.Error.GetCode() == api.Error_OVERLOADED
+		})
+		l.settle()
+		return refused
+	}
+	l.pass(2*shard.TickInterval, 2, 3)
+	for range 10 {
+		if refuses(300_000) {
+			t.Fatal("a burst is refused")
+		}
+	}
+	if l.pass(time.Second, 2, 3); !refuses(300_000) || refuses(100) {
+		t.Error("behind 3 MB that do not move, a large transaction is to be refused, and a small one taken")
+	}
+	if l.pass(5*time.Second, 2, 3); refuses(300_000) {
+		t.Error("the refusals outlast their cause")
+	}
 }
 
 func TestLargeFramesExcuseLateHeartbeatsForAWhile(t *testing.T) {

@@ -138,14 +138,15 @@ func (r *replica) avoided() bool {
 // serve passes on all but the requests that concern Raft itself.
 func (t *term) serve(req *shard.Request) {
 	t.r.countLoad(req.Request)
-	switch req.Op.(type) {
-	case *wire.Request_CheckReplicas:
+	switch {
+	case req.GetCheckReplicas() != nil:
 		t.checker.Serve(req)
-	case *wire.Request_Write, *wire.Request_Transact, *wire.Request_BulkWrite:
+	case bringsWrites(req.Request):
 		if refusal := t.refuseWrite(req); refusal != nil {
 			req.Fail(refusal)
 			return
 		}
+		t.r.set.countTransaction(req)
 		t.leader.Serve(req)
 	default:
 		t.leader.Serve(req)

@@ -31,6 +31,9 @@ import (
 // frees the other shards' keys when one shard is down, and it ends the rare deadlock that involves a claim.
 const roundTimeout = 250 * time.Millisecond
 
+// A large transaction's rounds get more time. It is slow when the links are full, and each attempt would send all of it again.
+const timePerByte, maxTimeForSize = 8 * time.Microsecond, 1750 * time.Millisecond
+
 // attempt is one go at a transaction.
 type attempt struct {
 	*transaction
@@ -170,7 +173,7 @@ func (a *attempt) evaluateInOrder(next func()) {
 // unless one has retreated or failed to answer. That ends the attempt.
 func (a *attempt) poll(sites []*site, ask func(*site, voter), voted func(*site, *wire.TxnVote), done func()) {
 	term := a.home.term
-	timeout := roundTimeout << min(a.timeouts, 6)
+	timeout := roundTimeout<<min(a.timeouts, 6) + a.timeForSize
 	a.giveUpAt = term.Now() + timeout + time.Duration(term.Rand().Int64N(int64(timeout)))
 	left := len(sites) + 1
 	ended := func() {
@@ -199,7 +202,8 @@ func (a *attempt) accepts(s *site, vote *wire.TxnVote, err *api.Error) bool {
 	switch {
 	case err.GetCode() == api.Error_UNAVAILABLE && a.home.term.Now() >= a.giveUpAt:
 		a.timeOut(err.CloneVT())
-	case err.GetCode() == api.Error_UNAVAILABLE, err.GetCode() == api.Error_SHARD_GONE:
+	case err.GetCode() == api.Error_UNAVAILABLE, err.GetCode() == api.Error_SHARD_GONE,
+		err.GetCode() == api.Error_OVERLOADED && a.committed: // Its caller is still owed the results.
 		a.abort()
 		a.inRounds = true
 		a.again(err.CloneVT())
@@ -436,7 +440,9 @@ func (a *attempt) commit() {
 			return
 		}
 		logged := h.local.ledger.decisions[h.local.ledger.findDecision(a.id)]
-		h.deliver(logged.TxnDecision, func(others []*wire.TxnOutcome) { a.succeed(append(results, others...)) })
+		h.deliver(logged.TxnDecision, callTimeout+a.timeForSize, func(others []*wire.TxnOutcome) {
+			a.succeed(append(results, others...))
+		})
 	})
 	b.passLatches()
 }

@@ -29,11 +29,12 @@ func (h *Home) Inquire(req *shard.Request, t *wire.TxnID) {
 }
 
 // deliver has every participant apply its branch, however long that takes. It passes on the results that they send.
-func (h *Home) deliver(d *wire.TxnDecision, done func(results []*wire.TxnOutcome)) {
+// Those are lost with a call that times out, and must then be collected by sending the whole transaction again.
+func (h *Home) deliver(d *wire.TxnDecision, timeout time.Duration, done func(results []*wire.TxnOutcome)) {
 	var results []*wire.TxnOutcome
 	left := len(d.Participants)
 	for _, to := range d.Participants {
-		h.deliverTo(to, d, false, func(vote *wire.TxnVote) {
+		h.deliverTo(to, d, timeout, false, func(vote *wire.TxnVote) {
 			results = append(results, vote.GetOutcomes()...)
 			if left--; left == 0 {
 				h.forgetSoon(d.Id)
@@ -43,7 +44,7 @@ func (h *Home) deliver(d *wire.TxnDecision, done func(results []*wire.TxnOutcome
 	}
 }
 
-func (h *Home) deliverTo(to api.ShardID, d *wire.TxnDecision, failed bool, done func(*wire.TxnVote)) {
+func (h *Home) deliverTo(to api.ShardID, d *wire.TxnDecision, timeout time.Duration, failed bool, done func(*wire.TxnVote)) {
 	delivered := func(vote *wire.TxnVote) {
 		if failed {
 			h.undelivered--
@@ -56,7 +57,7 @@ func (h *Home) deliverTo(to api.ShardID, d *wire.TxnDecision, failed bool, done 
 	}
 	resolution := &wire.TxnResolution{Id: d.Id, Commit: true, TimeUs: d.TimeUs}
 	req := &wire.Request{CatalogVersion: d.CatalogVersion, Op: &wire.Request_TxnResolution{TxnResolution: resolution}}
-	h.term.Call(to, req, callTimeout, func(reply *wire.Reply) {
+	h.term.Call(to, req, timeout, func(reply *wire.Reply) {
 		if reply.Error == nil {
 			delivered(reply.GetTxnVote().CloneVT())
 			return
@@ -64,7 +65,7 @@ func (h *Home) deliverTo(to api.ShardID, d *wire.TxnDecision, failed bool, done 
 		if !failed {
 			h.undelivered++
 		}
-		h.term.After(callPause, func() { h.deliverTo(to, d, true, done) })
+		h.term.After(callPause, func() { h.deliverTo(to, d, timeout, true, done) })
 	})
 }
 

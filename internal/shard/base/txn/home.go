@@ -51,7 +51,7 @@ type Home struct {
 func NewHome(term shard.Term, id api.ShardID, leader uint64, local *Participant) *Home {
 	h := &Home{term: term, shard: id, local: local, leader: leader, running: map[uint64]*attempt{}}
 	for _, d := range local.ledger.decisions {
-		h.deliver(d.TxnDecision, func([]*wire.TxnOutcome) {})
+		h.deliver(d.TxnDecision, callTimeout, func([]*wire.TxnOutcome) {})
 	}
 	return h
 }
@@ -67,6 +67,8 @@ type transaction struct {
 	// job is as in wire.TxnStep.
 	job                uint64
 	attempts, timeouts int
+	// timeForSize is added to the time of each round.
+	timeForSize time.Duration
 	// inRounds says that every branch must be evaluated, one after another, before any goes further.
 	inRounds bool
 	// committed says that some attempt is known to have committed. A further one only collects the results.
@@ -85,6 +87,7 @@ func (h *Home) Serve(req *shard.Request) {
 		return
 	}
 	req.Late = t.late
+	t.timeForSize = min(time.Duration(t.writes.SizeVT())*timePerByte, maxTimeForSize).Truncate(roundTimeout)
 	t.try()
 }
 

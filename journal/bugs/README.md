@@ -486,3 +486,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
 - [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
+- [Large transactions collapsed full links](bug-transactions-on-full-links.md)
+- [SIGHUP ended a node without a word](bug-hang-up.md)

@@ -17,3 +17,4 @@ test of its own.
 
 **What is left.** The reproduction passed in two of three runs, with 5,256 to 11,074 puts. In the other, which shared its CPUs with
 tests, 3 of 45 gets failed. Live peers were still taken for down 7 to 9 times.
+Transactions were [fixed afterwards](bug-transactions-on-full-links.md).

@@ -16,3 +16,4 @@ its other records longer while one of its shards is down, by up to 3.5 s for eac
 
 **Test.** `TestAParticipantRefusesANewTransactionWhileItsLinksAreFull`, `TestALargeTransactionIsSentOnlyOnceOverSlowLinks` and
 `TestAHomeOnBusyLinksTakesNoMoreLargeTransactionsThanItFinishes`.
+The longer time for resolutions has no test of its own.

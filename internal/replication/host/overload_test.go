@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -136,6 +137,16 @@ func TestANodeCountsAsDownWhileItsEnginesWritesHang(t *testing.T) {
 			t.Errorf("it is stuck before %v: %t, after that: %t, and in the end: %t", after, early, late, l.control.DiskStuck())
 		}
 	}
+}
+
+func TestANodeWhoseReadsTakeASecondStopsLeading(t *testing.T) {
+	l := newServing(t)
+	l.Host.cfg.ReadsReturn = func() bool { return l.now%time.Second < shard.TickInterval }
+	var leads error
+	if l.pass(30*time.Second, 2, 3); !l.control.monitor.Sick() && !l.control.DiskStuck() {
+		leads = errors.New("it counts as well after 30 s")
+	}
+	xfail.Known(t, "slow reads make no node sick", leads)
 }
 
 func TestANodeCountsAsDownWhileALaneHangs(t *testing.T) {

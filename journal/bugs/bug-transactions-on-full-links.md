@@ -17,3 +17,4 @@ its other records longer while one of its shards is down, by up to 3.5 s for eac
 **Test.** `TestAParticipantRefusesANewTransactionWhileItsLinksAreFull`, `TestALargeTransactionIsSentOnlyOnceOverSlowLinks` and
 `TestAHomeOnBusyLinksTakesNoMoreLargeTransactionsThanItFinishes`.
 The longer time for resolutions has no test of its own.
+In a second run 731 succeeded, and 62 ran out of time.

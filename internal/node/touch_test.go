@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestAnAnswerFromBeforeAPauseDoesNotShowThatANodeIsInTouch(t *testing.T) {
@@ -15,5 +18,18 @@ func TestAnAnswerFromBeforeAPauseDoesNotShowThatANodeIsInTouch(t *testing.T) {
 		if time.Sleep(maxAnswerAge); n.isInTouch() {
 			t.Error("it is in touch after a pause")
 		}
+	})
+}
+
+// A new leader of the catalog makes a key once its predecessor has been silent for two seconds.
+func TestALeaderIsOutOfTouchOnceItsSuccessorNoLongerWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{}
+		n.noteAnswer(true)
+		var broken error
+		if time.Sleep(2100 * time.Millisecond); n.isInTouch() {
+			broken = errors.New("it would deny a key that was made during its pause")
+		}
+		xfail.Known(t, "a paused leader denies a new API key", broken)
 	})
 }

@@ -10,3 +10,6 @@ claims of a base shard that had yet to log the drop.
 **Fix.** Such a shard answers `unavailable`, so the write is tried again.
 
 **Test.** `TestADroppedIndexThatIsLostHasWritesTriedAgain`, which has the index lost by a restore.
+
+**Later.** The test of this fix found the same refusal for any index that had ever been rebuilt. Now every build that is leaving
+has its writes tried again. `TestADroppedIndexThatWasOnceRebuiltHasWritesTriedAgain` failed before that.

@@ -54,3 +54,12 @@ func TestADroppedIndexThatIsLostHasWritesTriedAgain(t *testing.T) {
 	s.Run(time.Second)
 	s.signUp("bob", "c@x").gets(api.Error_UNAVAILABLE)
 }
+
+func TestADroppedIndexThatWasOnceRebuiltHasWritesTriedAgain(t *testing.T) {
+	s, x := annSignedUp(t)
+	x = x.rebuild()
+	x.finish()
+	s.signUp("bob", "b@x").succeeds()
+	x.becomes(api.Index_DROPPING)
+	s.signUp("cat", "c@x").gets(api.Error_UNAVAILABLE)
+}

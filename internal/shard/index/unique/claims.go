@@ -69,7 +69,7 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 		req.Reply(&wire.Reply{})
 	case c.state.Claims() >= state.MaxIntents:
 		req.Fail(c.state.TooManyIntents(c.env.Rand()))
-	case c.refusesAll() && c.state.Redundant(c.env.View()), c.state.Lost() && c.state.Leaving(c.env.View()):
+	case c.refusesAll() && (c.state.Redundant(c.env.View()) || c.state.Leaving(c.env.View())):
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))

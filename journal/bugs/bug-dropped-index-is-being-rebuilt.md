@@ -11,5 +11,6 @@ claims of a base shard that had yet to log the drop.
 
 **Test.** `TestADroppedIndexThatIsLostHasWritesTriedAgain`, which has the index lost by a restore.
 
-**Later.** The test of this fix found the same refusal for any index that had ever been rebuilt. Now every build that is leaving
-has its writes tried again. `TestADroppedIndexThatWasOnceRebuiltHasWritesTriedAgain` failed before that.
+**Later.** The test of this fix found the same refusal for any index that had ever been rebuilt. Now a finished rebuild that is
+leaving has its writes tried again too. `TestADroppedIndexThatWasOnceRebuiltHasWritesTriedAgain` failed before that. A first try
+did so for every leaving build, and broke three scenarios of unfinished rebuilds.

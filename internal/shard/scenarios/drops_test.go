@@ -58,6 +58,7 @@ func TestADroppedIndexThatIsLostHasWritesTriedAgain(t *testing.T) {
 func TestADroppedIndexThatWasOnceRebuiltHasWritesTriedAgain(t *testing.T) {
 	s, x := annSignedUp(t)
 	x = x.rebuild()
+	x.table.Indexes = []*api.Index{x.Index} // The catalog calls a rebuild ready only once the earlier build is gone.
 	x.finish()
 	s.signUp("bob", "b@x").succeeds()
 	x.becomes(api.Index_DROPPING)

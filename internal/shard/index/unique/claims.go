@@ -69,7 +69,7 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 		req.Reply(&wire.Reply{})
 	case c.state.Claims() >= state.MaxIntents:
 		req.Fail(c.state.TooManyIntents(c.env.Rand()))
-	case c.refusesAll() && (c.state.Redundant(c.env.View()) || c.state.Leaving(c.env.View())):
+	case c.refusesAll() && (c.state.Redundant(c.env.View()) || c.isOnlyLeaving()):
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
@@ -83,6 +83,14 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 	default:
 		c.propose(req, claim)
 	}
+}
+
+// isOnlyLeaving reports whether a build that is being taken away is no rebuild under way. It may have been one long ago.
+func (c *Claims) isOnlyLeaving() bool {
+	catalog := c.env.View()
+	x := c.state.Listed(catalog)
+	finished := c.state.Validated() && (x == nil || len(topology.Replaced(catalog.Table(c.state.Table.Id), x)) == 0)
+	return c.state.Leaving(catalog) && (c.state.Lost() || finished)
 }
 
 // refusesAll holds while a unique index that applications rely on cannot see every holder, or the build that it

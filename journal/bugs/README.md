@@ -491,6 +491,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`disown` on a full disk, a doubt that came back, and Compose's `init`](bug-three-steps-of-an-operator.md)
 - [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
+- [An import's retries and single writes went round its window](bug-retries-go-round-the-window.md)
+- [Any reader could set or push out a consumer's lag](bug-reader-hides-anothers-lag.md)
 - [Three losses that storage still has (open)](left-in-storage.md)
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)
 - [SIGHUP ended a node without a word](bug-hang-up.md)

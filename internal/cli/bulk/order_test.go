@@ -50,6 +50,9 @@ func (a *accounts) Write(_ context.Context, req *api.WriteRequest) (*api.WriteRe
 }
 
 func (a *accounts) Query(_ context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	if len(req.Project) == 0 {
+		return nil, errors.New("whole records would time out on a slow link")
+	}
 	if t, _ := token.Parse(req.Tokens[0]); t.Positions[0].LSN > a.lsn {
 		return nil, token.NoSuchWrite(2)
 	}

@@ -69,6 +69,9 @@ func fieldsOf(doc record.Doc, names []string) (fields record.Doc) {
 	return fields
 }
 
+// anyField is all that Verify asks for of a record, which need not have it. Whole records could time out on a slow link.
+const anyField = "witness"
+
 // Verify returns ErrUndone unless the table still has the writes that a position counts.
 func (im Import) Verify(ctx context.Context, at Position) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -76,7 +79,9 @@ func (im Import) Verify(ctx context.Context, at Position) error {
 	for _, w := range at.Witnesses {
 		group.Go(func() error {
 			return persist(ctx, func() error {
-				_, err := im.Cluster.Query(ctx, &api.QueryRequest{Table: im.Table.Name, Match: w.Partition, Limit: 1, Tokens: []string{w.Token}})
+				_, err := im.Cluster.Query(ctx, &api.QueryRequest{
+					Table: im.Table.Name, Match: w.Partition, Limit: 1, Tokens: []string{w.Token}, Project: []string{anyField},
+				})
 				return err
 			})
 		})

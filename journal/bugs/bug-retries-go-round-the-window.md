@@ -23,4 +23,5 @@ frozen leader, and fail later at a dead shard: by up to 22 s for the largest rec
 On loopback and a very busy host, 100,000 small records took 3.6 and 3.0 s before, and 3.3 and 3.1 s after. Large ones were not timed.
 
 **What is left.** Tiny lines and then 20 MB of large ones still carried 51 MB at 10 Mbit/s. At 1 Mbit/s, ten records of 390 KB
-were all written, but the import then failed. By reading, that is `Import.Verify`, which fetches 16 whole records at once.
+were all written, but the import then failed. By reading, that was `Import.Verify`, which fetched 16 whole records at once.
+It now asks for one field. Five such records then passed at 1 Mbit/s; the run with ten was not repeated.

@@ -11,6 +11,11 @@
 | `.ci/run` | dfc9b2a5 | Passed, in 16 minutes. |
 | That checker with `IfAbsent()` for `IfVersion(0)`, seed 270110 | 308b12ca | 32 of 33 plans held. One [did not heal](#a-stall-that-is-not-traced). Nobody else has checked the change. |
 | 69 variants of a CSV file, and 43 of JSON lines | 70b4e460 or just before | None was misread. Those refused named a line or the cause. |
+| `.ci/run` | 8a0c80a4 | Failed: [the checker never ended](../bugs/bug-checker-tries-every-order.md) at seed 128, and was stopped. |
+| `.ci/run`, on a very busy machine | afa1cd08 | Failed: [a fuzzer](../bugs/bug-scan-cursor-forgets-its-format.md), and `TestAGiveUpForgetsNoSplitThatANodeKnowsOf`, whose `--away-after` was then [changed](changed-tests-format-5.md). |
+| 34 fuzzers for 25 s each | ddf9dc4f | None failed. |
+| The testers' 287 scripts, on a very busy machine | bf668d81 | 284 passed, and two could not be staged. `busy_large_record_times_out_instead_of_refusing` failed, and was not traced. It passed once at 434b987f, with less load. |
+| 3,000 schedules from 9300000 | bf668d81 | Two failed, by [one bug](../bugs/bug-peers-vote-has-no-dispute.md). |
 
 ## A stall that is not traced
 
@@ -30,6 +35,33 @@ killed, and n3's disk was emptied. With all three running again, those shards wa
 | The fixes to clients and tools | 1 | 1 | 2 | | |
 | The fixes to sign-ups and links | | | | 2 | 1 |
 
-The last row's three are open. The other 34 are fixed, two of them by a step in the change of a CA. Many were caused by
-earlier fixes. Nobody has attacked the fixes for the fourth to sixth rows, the new `export`, or the fixes to clocks.
-The probes and drains were only read.
+Those 37 are fixed, two of them by a step in the change of a CA. The script for writes on full links passed only three of four
+runs afterwards. Many were caused by earlier fixes.
+
+Seven more testers began at 39b75c8d and later:
+
+| Part | Lost | Wrong | Stops | Other |
+|---|--:|--:|--:|--:|
+| The record against the promises | 1 | 1 | | |
+| The operator's tools | 4 | 4 | 3 | 2 |
+| Clients and connectors | 1 | 6 | 5 | 2 |
+| The fixes to the tools | 3 | 3 | 3 | |
+| The fixes to recovery | | 3 | 2 | |
+| The fixes to the protocols | | 1 | 2 | 1 |
+| The last fixes | | 2 | 1 | 1 |
+
+Seven of these 51 are open, and in the known issues. The first tester left out limits, clock rates, imports, upgrades, security and Python.
+Nobody has attacked dd6e0704, 163e35ec, 58b6d39c, 79d12eea, or the last fixes to bulk writes, quotes in CSV and the peers' vote.
+
+They left these leads:
+
+- With `keep_s` 3, kills and reshardings, 61 stream iterators that had missed nothing were refused. See `forgetEndedTimelines`.
+- `partial-transactions` fails with `shard_gone` during a resharding.
+- Python leaves bytes undecoded in an index's `where` or `isolated`, under a field named `key`.
+- A CSV file whose names have a space after each comma loses the no-break spaces that begin its cells.
+- A following backup said nothing for 25 s after its cluster was replaced.
+- Four runs beside a second SeaweedFS had unreadable manifests, lacked dropped tables or did not start. The servers' shared sockets are suspected.
+- Two of about 2,000 exports died without a message while they were being paused and resumed.
+- Paged SELECTs took over a minute with 60 ms between nodes, and one of an `each` index was refused.
+- One sign-up got `index_not_ready` just after a rebuild had shown as ready.
+- Long index keys may outrun the memory of moved rows, and a `CreateTable` with a bracketed attribute may get another id across the upgrade.

@@ -165,3 +165,35 @@ func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing
 	}
 	xfail.Known(t, bug+": all were fast for longer than results are kept", refusal(load))
 }
+
+// refusalsAfterARestart counts the ids of a right clock that are refused some time after four nodes have restarted,
+// two of them with slow clocks. The catalog then takes seven seconds to decide the time.
+func refusalsAfterARestart(t *testing.T, after time.Duration) (refused int) {
+	w, load := worldWithTables(t, 1, 4)
+	w.rest()
+	w.machines[1].jumpClockBy(-time.Hour)
+	w.machines[2].jumpClockBy(-7 * time.Minute)
+	for _, m := range w.machines {
+		m.crash(false)
+	}
+	for _, m := range w.machines {
+		m.boot()
+	}
+	w.sleep(after)
+	for n := range int64(20) {
+		refused += load.writeByRightClock(orders, n) - 1
+	}
+	return refused
+}
+
+func TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow(t *testing.T) {
+	t.Parallel()
+	if refused := refusalsAfterARestart(t, 5*time.Second); refused > 0 {
+		t.Errorf("%d ids were refused once the nodes had read each other's clocks", refused)
+	}
+	var broken error
+	if refusalsAfterARestart(t, time.Second) > 0 {
+		broken = errors.New("an id of the right time was refused")
+	}
+	xfail.Known(t, "a node that has just started goes by its own slow clock", broken)
+}

@@ -164,7 +164,8 @@ func (a *agent) countClocks(at clustertime.Instant, over bool) {
 		c.openRounds = 0
 	case over:
 		if c.openRounds++; c.openRounds >= patientRounds {
-			c.origin = origin
+			// The vote takes the earlier of two halves, but callers may rightly go by the later.
+			c.origin, c.dispute = origin, max(clustertime.Median(walls).Sub(origin), 0)
 		}
 	}
 	a.publishTime(at, time.Time{})

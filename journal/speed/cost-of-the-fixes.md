@@ -13,6 +13,15 @@ The fixes were timed together, and not each by itself. Every run passed its audi
 The host withheld CPU in each first run of dd52f38e. Without those, the fixes cost about 3 µs, or 2%. That is inside the
 range of the runs. The second long run of dd52f38e missed two limits on the writes' p99.
 
+A later pair, of 60 s each, with CPU withheld in two runs of each commit:
+
+| Commit | µs an operation | Login p99, ms | Write p99, ms | Disk, GiB | Runs within the limits |
+|---|---|---|---|---|---|
+| dd52f38e | 132, 133, 131 | 37.9, 3.52, 1.20 | 291, 39.7, 15.3 | 7.6 to 9.4 | 1 of 3 |
+| afbeae5c | 133, 136, 137 | 4.38, 1.33, 1.99 | 115, 37.6, 31.9 | 13.7 to 14.6 | 0 of 3 |
+
+That is about 3% more CPU. In the one quiet run of each, the writes' p99 was 37.6 ms against 15.3, which is not traced.
+
 Disk use rose by 6 GiB. The ballast now grows with the write buffers, which probably explains it; that was not checked.
 
 On the path are a digest of each write, pages from one reading, pooled write buffers, byte counts of the queues, and

@@ -16,6 +16,9 @@
 | 34 fuzzers for 25 s each | ddf9dc4f | None failed. |
 | The testers' 287 scripts, on a very busy machine | bf668d81 | 284 passed, and two could not be staged. `busy_large_record_times_out_instead_of_refusing` failed, and was not traced. It passed once at 434b987f, with less load. |
 | 3,000 schedules from 9300000 | bf668d81 | Two failed, by [one bug](../bugs/bug-peers-vote-has-no-dispute.md). |
+| `.ci/run` | afbeae5c | Passed, in 16 minutes. A run at 434b987f was stopped for it, with no failure so far. |
+| The outside checker with `IfAbsent()`, seed 270111 | afbeae5c | All 33 plans held. |
+| The scripts of the 51 later finds | afbeae5c | 45 passed. Five of open bugs failed, and one ran out of time. That of a failed condition's item passed, though its bug is not fixed. |
 
 ## A stall that is not traced
 

@@ -13,7 +13,7 @@ The reader who listed the promises found 21 such places.
 | "A spread is for good." | The two comments were out of date. |
 | A scan has each record that exists, or only each that stays as it is. | The first holds for a table, and the second for an index. The guide says both. |
 | Pages are short only at a limit of size. | Or of work. |
-| No call fails during a split. | On healthy machines with CPU to spare. The rest is a known issue. |
+| No call fails during a split. | The promise stands. That calls fail on busy machines is a known issue. |
 | A 503 means that nothing was written, but not in DynamoDB's protocol. | Each guide is right about its own protocol. Nothing changed. |
 | A body has 4 MB, 4 MiB or 5 MiB. | 4 MiB, and 5 for a transaction. |
 | `overloaded` means "try again", which cannot help a batch of over 3 MiB. | The guide says to ask for those gets in another batch. |

@@ -11,7 +11,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (r *rig) failedBatch(t *testing.T) {
@@ -88,13 +87,14 @@ func (r *rig) guessedToken(t *testing.T) {
 	call := &dynamodb.TransactWriteItemsInput{ClientRequestToken: new("order-1"), TransactItems: []types.TransactWriteItem{
 		{ConditionCheck: &types.ConditionCheck{TableName: new("shop"), Key: key, ConditionExpression: new("attribute_not_exists(pk)")}},
 	}}
-	must(r.TransactWriteItems(t.Context(), call, signedBy(r.credentials(t, "neighbour", "shop:read", "notes:write"))))
+	neighbour, check := signedBy(r.credentials(t, "neighbour", "shop:read", "notes:write")), call.TransactItems
+	must(r.TransactWriteItems(t.Context(), call, neighbour))
 	call.TransactItems = []types.TransactWriteItem{{Put: &types.Put{TableName: new("shop"), Item: key}}}
-	_, err := r.TransactWriteItems(t.Context(), call)
-	if err != nil {
-		wantCode(t, err, "IdempotentParameterMismatchException")
-	}
-	xfail.Known(t, "a key that writes elsewhere can use up a token that it guesses", err)
+	must(r.TransactWriteItems(t.Context(), call))
+	// The check would fail now, but its token still has the first answer.
+	call.TransactItems = check
+	must(r.TransactWriteItems(t.Context(), call, neighbour))
+	must(r.TransactWriteItems(t.Context(), call))
 }
 
 func (r *rig) lateStream(t *testing.T) {

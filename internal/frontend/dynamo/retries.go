@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/sigv4"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // All the tries of an SDK's call have one invocation id. That is random, where a request id needs a time, so each try is
@@ -59,6 +60,16 @@ func (c *call) stampByToken(token string) (err error) {
 		c.requestID, err = stampAs([16]byte(digest[:]), c.request, now, c.backend.RequestRetention())
 	}
 	return err
+}
+
+// firstInvocation returns what the copies of an SDK's first try have in common, and no later call with the same token has.
+// It returns 0 for any other request.
+func (c *call) firstInvocation() uint64 {
+	invocation, err := uuid.Parse(c.request.Header.Get(invocationHeader))
+	if err != nil || IsRetry(c.request) || version.Lacks(c.backend.Format(), version.Format5) {
+		return 0
+	}
+	return schema.Hash(invocation[:]) | 1
 }
 
 // identify gives a write its call's id.

@@ -223,8 +223,13 @@ func (x *transaction) commit(parts []*api.WriteRequest, r metered, metrics colle
 	req := &api.TransactRequest{Writes: parts}
 	if x.requestID != nil {
 		req.RequestId, req.Stamped, req.Retry = x.requestID, true, IsRetry(x.request)
+		req.Invocation = x.firstInvocation()
 	}
 	reply, err := x.backend.Transact(x.ctx, req)
+	if refusal := asError(err); refusal != nil && req.Invocation != 0 && slices.ContainsFunc(refusal.WithOthers(), (*api.Error).GetCut) {
+		// The whole answer was lost on its way here. The SDK's next try is judged anew, and so gets its items.
+		return except("ServiceUnavailable", "The transaction was not made, and the items that cancelled it are no longer at hand. Send it again")
+	}
 	if err != nil {
 		return x.failure(err)
 	}

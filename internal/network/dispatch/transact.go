@@ -53,7 +53,7 @@ func (d *Dispatcher) transact(
 		}
 		// Once the call has been placed, a probe may be sending the request at any time.
 		if places == nil && !version.Lacks(view.Format, version.Format5) {
-			sent.MaxReplyBytes = req.MaxReplyBytes
+			sent.MaxReplyBytes, sent.Invocation = req.MaxReplyBytes, req.Invocation
 		}
 		if places = found; home < 0 {
 			var busy bool

@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -129,7 +130,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	if !mayFollow || ahead.hiddenFrom != 0 {
 		return nil, 0, false
 	}
-	if result := b.idempotencyRecord(w.request); result != nil {
+	if result := b.earlierResult(w); result != nil {
 		outcome := b.repeatPart(w, result)
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
@@ -139,8 +140,11 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	}
 	c := w.slot.parts.Reset()
 	c.Key, c.Request, c.Fingerprint, c.Digest = w.key, w.request, b.step.Fingerprint, b.step.Digest
+	if part.OfReader {
+		c.Request = narrowed(w.request, b.step.Digest)
+	}
 	c.PackResult = b.mayPack(w.request)
-	w.commit, w.follows = c, ahead.last
+	w.commit, w.follows, w.afterRefusal = c, ahead.last, ahead.refusal
 	refusal := b.evaluate(w)
 	if refusal == nil && c.Op != wire.Commit_ABORT {
 		_, refusal = b.throttle.pressure(c)
@@ -199,6 +203,30 @@ func (b *branch) readPart(key []byte) *wire.TxnOutcome {
 		return &wire.TxnOutcome{Refusal: notFound(b.table)}
 	}
 	return &wire.TxnOutcome{Result: &api.WriteReply{Version: stored.Version, Record: bytes.Clone(stored.Record)}}
+}
+
+// earlierResult returns what another try has left under a part's key, or nil. A reader's check is looked for whoever
+// calls now, since a retry may come under another API key.
+func (b *branch) earlierResult(w *write) *wire.IdempotencyRecord {
+	within := func(scope []byte) *wire.IdempotencyRecord {
+		if len(scope) == 0 || !b.step.Stamped {
+			return nil
+		}
+		return b.idempotencyRecord(narrowed(w.request, scope))
+	}
+	if w.Op == api.WriteRequest_CHECK { // This comes first, since a writer may have used the id since.
+		if result := cmp.Or(within(b.step.Digest), within(b.step.OtherDigest)); result != nil {
+			return result
+		}
+	}
+	return cmp.Or(b.idempotencyRecord(w.request), within(b.invocation()))
+}
+
+func (b *branch) invocation() []byte {
+	if b.step.Invocation == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(nil, b.step.Invocation)
 }
 
 // repeatPart returns the outcome of a part whose key has a result under the transaction's request id.
@@ -406,6 +434,12 @@ func (b *branch) Refuse(refusal *api.Error, done func(logged bool)) {
 		b.openAttempt(b.whole)
 	}
 	result := &wire.Commit{Request: b.writes[0].request, Fingerprint: b.step.Fingerprint, Digest: b.step.Digest, Refusal: refusal}
+	switch {
+	case b.step.Invocation != 0:
+		result.Request = narrowed(result.Request, b.invocation())
+	case b.step.Parts[0].OfReader:
+		result.Request = narrowed(result.Request, b.step.Digest)
+	}
 	b.logAbort(done, result)
 }
 

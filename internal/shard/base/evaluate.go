@@ -22,6 +22,9 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	} else {
 		unpatched = l.readInto(old, w.key)
 	}
+	if w.afterRefusal { // This foresees keepRefused, which may come in the next epoch.
+		old.UndoBeforeEpoch = l.oldestEpoch() + epochsKept + 1
+	}
 	w.oldBytes = len(old.Record)
 	defer func() { w.old, w.follows = wire.Stored{}, nil }()
 	defer contain.Panic(func(bug error) { refusal = shard.AsError(bug) })

@@ -295,6 +295,9 @@ func (m *machine) store(c *wire.Commit) {
 	if c.Undo != nil {
 		m.keepUndo(c)
 	}
+	if len(c.RefusedKey) > 0 {
+		m.keepRefused(c.RefusedKey)
+	}
 	if len(c.Request) > 0 {
 		m.keepIdempotencyRecord(c)
 	}

@@ -88,6 +88,8 @@ func (f *forecast) distance(t ticket) api.LSN {
 type ahead struct {
 	// last is the latest of them that changes the record and is not yet applied, or nil.
 	last *write
+	// refusal says that one after that has a refusal which needs the record as it is.
+	refusal bool
 	// hiddenFrom is the index shard for whose sake some of them are hidden or will be, or 0.
 	hiddenFrom api.ShardID
 }
@@ -125,6 +127,7 @@ func (l *leader) lookAhead(w *write, guard *locks.Guard) (a ahead, mayFollow boo
 		if a.last == nil && earlier.commit.Op != wire.Commit_ABORT {
 			a.last = earlier
 		}
+		a.refusal = a.refusal || a.last == nil && len(earlier.commit.RefusedKey) > 0
 	}
 	return a, true
 }

@@ -245,6 +245,10 @@ func (l *leader) remember(c *wire.Commit) {
 		l.recent.add(c.Request)
 	}
 	l.storeRows(c, l.records.Set, l.records.Forget)
+	if key := c.GetRefusedKey(); len(key) > 0 {
+		l.records.Forget(l.rowKey(recordPrefix, key))
+		l.records.Forget(l.rowKey(patchPrefix, key))
+	}
 	// A record that was just stored whole has no patch. Unless the cache says so, its next use looks in every level.
 	if op := c.GetOp(); c.GetPatchable() && (op == wire.Commit_CREATE || op == wire.Commit_REPLACE) {
 		l.records.Set(l.rowKey(patchPrefix, c.Key), nil)

@@ -51,6 +51,23 @@ func (m *machine) keepUndo(c *wire.Commit) {
 	m.set(m.key, c.Undo)
 }
 
+// keepRefused has the next write to a record leave an undo record, for the sake of a refusal that names only its version.
+// A version's row is written again at most once in an epoch, however many conditions it fails.
+func (m *machine) keepRefused(key []byte) {
+	for _, prefix := range []byte{patchPrefix, recordPrefix} {
+		row := m.space.Get(m.rowKey(prefix, key))
+		if len(row) == 0 {
+			continue
+		}
+		var stored wire.Stored
+		if wire.MustReread(&stored, row); stored.UndoBeforeEpoch <= m.newestEpochNumber() {
+			stored.UndoBeforeEpoch = m.newestEpochNumber() + 1
+			m.set(m.rowKey(prefix, key), &stored)
+		}
+		return
+	}
+}
+
 // recall returns a record as it was at a version whose result is still kept, and had the record in its answer.
 // It returns nil if the record had no such version.
 func (l *leader) recall(key []byte, version api.LSN) []byte {

@@ -1,24 +1,28 @@
 package scenarios
 
 import (
-	"errors"
+	"bytes"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // transactAlone sends a write as the only part of a transaction that has its id.
 func (s *scenario) transactAlone(id string, w *api.WriteRequest) *call {
+	return s.submit(s.home(id), s.aloneInTransaction(w))
+}
+
+func (s *scenario) aloneInTransaction(w *api.WriteRequest) *wire.Request {
 	part := w.CloneVT()
 	part.RequestId, part.Stamped, part.Retry = nil, false, false
 	req := transactionOf(s.table, 0, part)
 	whole := req.GetTransact()
 	whole.RequestId, whole.Stamped, whole.Retry = w.RequestId, w.Stamped, w.Retry
-	return s.submit(s.home(id), req)
+	return req
 }
 
 // DynamoDB's protocol reports the delete of an absent item as a success.
@@ -38,13 +42,21 @@ func TestALateCopyOfACancelledStampedTransactionIsNotMade(t *testing.T) {
 	s.put("ann", `"n":1`).succeeds()
 	w := s.stamped(1, false)
 	w.IfAbsent = true
-	s.transactAlone("ann", w).gets(api.Error_CONDITION_FAILED)
-	s.delete("ann").succeeds()
-	var made error
-	if s.transactAlone("ann", w).code() != api.Error_CONDITION_FAILED {
-		made = errors.New("the copy was judged anew")
+	send := func(invocation uint64, retry bool) *call {
+		req := s.aloneInTransaction(w)
+		req.GetTransact().Invocation, req.GetTransact().Retry = invocation, retry
+		return s.submit(s.home("ann"), req)
 	}
-	xfail.Known(t, "a load balancer's copy of a cancelled transaction can be made", made)
+	send(1, false).gets(api.Error_CONDITION_FAILED)
+	s.delete("ann").succeeds()
+	send(1, false).gets(api.Error_CONDITION_FAILED)
+	s.split("ann").finish()
+	send(1, true).gets(api.Error_CONDITION_FAILED)
+	s.get("ann").gets(api.Error_NOT_FOUND)
+
+	// The application may use its token again, and is then served once.
+	send(2, false).succeeds()
+	send(3, false).succeeds()
 }
 
 func TestTheTriesOfOneCallMayHaveEitherFormOfItsCondition(t *testing.T) {
@@ -82,5 +94,39 @@ func TestAFirstTrysRefusalIsKeptWithoutItsLargeRecord(t *testing.T) {
 	}
 	s.delete("ann").succeeds()
 	e := refusal()
-	s.expect(len(e.Record) == 0 && e.Cut, "the record was kept, or passes for absent")
+	s.expect(len(e.Record) > size && !e.Cut, "the refusal has lost its record")
+}
+
+// The records are replaced, patched or deleted, by writes that follow the refusal before or after that is applied.
+func TestARefusalThatIsSentAgainHasTheRecordThatCausedIt(t *testing.T) {
+	s := begin(t)
+	s.Run(time.Second)
+	var again []func()
+	for i := range 12 {
+		put := func(n int, fill string) *call { return s.put("ann", `"body":%q,"n":%d`, strings.Repeat(fill, 3000), n) }
+		put(0, "x").succeeds()
+		put(i, []string{"x", "y"}[i%2]).succeeds()
+		w := s.stamped(byte(i+1), false)
+		w.IfAbsent, w.ReturnOnFailure = true, true
+		first := s.write("ann", w.CloneVT())
+		if i/2%2 == 0 {
+			first.gets(api.Error_CONDITION_FAILED)
+		}
+		if i/4 == 2 {
+			s.delete("ann").succeeds()
+		} else {
+			put(100, []string{"x", "z"}[i/4]).succeeds()
+		}
+		want := first.gets(api.Error_CONDITION_FAILED).reply.Error.Record
+		w.Retry = true
+		again = append(again, func() {
+			got := s.write("ann", w.CloneVT()).gets(api.Error_CONDITION_FAILED).reply.Error.Record
+			s.expect(len(want) > 0 && bytes.Equal(got, want), "refusal %d had %d bytes, and now has %d others", i, len(want), len(got))
+		})
+		again[i]()
+	}
+	s.split("ann").finish()
+	for _, check := range again {
+		check()
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
@@ -45,6 +46,8 @@ type attempt struct {
 	// These are those of the transaction's other form, if it has one.
 	otherFingerprint uint64
 	otherDigest      []byte
+	// invocation is as in api.TransactRequest. It is 0 before data format 5.
+	invocation uint64
 	// entry is for the shards' trails. It is nil before data format 5.
 	entry *api.TrailEntry
 	// onlyChecks says that the attempt is served as a transactional get is. It logs nothing, since its caller may only read.
@@ -82,6 +85,10 @@ func (t *transaction) begin(sites []*site) {
 		if other := schema.OtherFormOfTransaction(t.writes); other != nil {
 			digest := schema.TransactionDigest(other)
 			a.otherFingerprint, a.otherDigest = schema.TransactionFingerprint(other), digest[:]
+		}
+		if t.writes.Stamped {
+			a.invocation = t.writes.Invocation
+			a.markReadersChecks()
 		}
 		a.onlyChecks = onlyReads(h.term.View(), quota.Account(t.req.Account)) &&
 			!slices.ContainsFunc(t.writes.Writes, func(w *api.WriteRequest) bool { return w.Op != api.WriteRequest_CHECK })
@@ -245,7 +252,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
 		step.StampedRetry = step.Stamped && a.writes.Retry && !version.Lacks(a.home.term.View().Format, version.Format5)
-		step.Digest, step.OnlyChecks = a.digest, a.onlyChecks
+		step.Digest, step.OnlyChecks, step.Invocation = a.digest, a.onlyChecks, a.invocation
 		step.OtherFingerprint, step.OtherDigest = a.otherFingerprint, a.otherDigest
 		step.Trail = trail.EntryFor(s.shard, a.entry)
 		step.MaxReplyBytes = a.writes.GetMaxReplyBytes()
@@ -381,7 +388,7 @@ func (a *attempt) conclude() {
 		a.abort()
 		refusal.Logged = true // No try of it can have written anything.
 		a.fail(refusal)
-	case refusal.Logged || !a.writes.Retry || rankOf(refusal) != ofRecords:
+	case refusal.Logged || !a.writes.Retry && a.invocation == 0 || rankOf(refusal) != ofRecords:
 		a.abort()
 		a.fail(refusal)
 	default:
@@ -389,12 +396,16 @@ func (a *attempt) conclude() {
 	}
 }
 
-// logRefusal makes a refusal hold for an earlier try that is still on its way.
+// logRefusal makes a refusal hold for an earlier try, or a copy of this one, that is still on its way.
 func (a *attempt) logRefusal(refusal *api.Error) {
 	a.finish()
 	b := a.home.local.branches[idOf(a.id)]
 	b.resolving = true
-	b.work.Refuse(asLogged(refusal), func(logged bool) {
+	room := maxLoggedBytes
+	if a.invocation != 0 {
+		room = maxLoggedBytesOfInvocation
+	}
+	b.work.Refuse(asLogged(refusal, room), func(logged bool) {
 		b.end(nil, nil)
 		if refusal.Logged = logged; logged {
 			a.req.Fail(refusal)
@@ -471,6 +482,19 @@ func (a *attempt) confirm() {
 		}
 		a.succeed(passed)
 	})
+}
+
+func (a *attempt) markReadersChecks() {
+	account := quota.Account(a.req.Account)
+	if account == 0 || !account.IsKey() {
+		return
+	}
+	rights := auth.Rights(a.home.term.View().APIKey(uint32(account)).GetGrants())
+	for _, s := range a.sites {
+		for _, part := range s.parts {
+			part.OfReader = part.Write.Op == api.WriteRequest_CHECK && !rights.Allow(part.Write.Table, api.Grant_WRITE)
+		}
+	}
 }
 
 // onlyReads reports whether a caller may write to no table, and so must be unable to fill a disk.

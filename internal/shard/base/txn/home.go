@@ -235,13 +235,14 @@ func refusalOf(outcomes []*wire.TxnOutcome) *api.Error {
 }
 
 // maxLoggedBytes bounds the records of a refusal that is logged, which every replica keeps for minutes.
-const maxLoggedBytes = 1 << 20
+// Every cancellation of an invocation is logged, so those get far less, or small calls could fill the disk.
+const maxLoggedBytes, maxLoggedBytesOfInvocation = 1 << 20, 1 << 10
 
 // asLogged returns what later tries get of a refusal. A record that is left out leaves its version, by which callers can tell.
-func asLogged(refusal *api.Error) *api.Error {
+func asLogged(refusal *api.Error, room int) *api.Error {
 	logged, size := refusal.CloneVT(), 0
 	for _, e := range logged.WithOthers() {
-		if size += len(e.Record); size > maxLoggedBytes {
+		if size += len(e.Record); size > room {
 			e.Record = nil
 		}
 	}

@@ -1176,6 +1176,9 @@ type TransactRequest struct {
 	// Unless 0, the transaction is refused before it commits if its reply could have more bytes than this. By plain gRPC,
 	// 0 stands for 4 MiB, which is what gRPC's libraries take unless they are told otherwise.
 	MaxReplyBytes uint32 `protobuf:"varint,6,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
+	// For a stamped transaction that may arrive twice without being marked as a retry. Unless this is 0, a refusal holds
+	// for just the tries that have the same number, and leaves the request id free for another call.
+	Invocation    uint64 `protobuf:"fixed64,7,opt,name=invocation,proto3" json:"invocation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1251,13 @@ func (x *TransactRequest) GetMayMove() bool {
 func (x *TransactRequest) GetMaxReplyBytes() uint32 {
 	if x != nil {
 		return x.MaxReplyBytes
+	}
+	return 0
+}
+
+func (x *TransactRequest) GetInvocation() uint64 {
+	if x != nil {
+		return x.Invocation
 	}
 	return 0
 }
@@ -2967,7 +2977,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xd8\x01\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xf8\x01\n" +
 	"\x0fTransactRequest\x123\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x1d\n" +
 	"\n" +
@@ -2975,7 +2985,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
 	"\astamped\x18\x04 \x01(\bR\astamped\x12\x19\n" +
 	"\bmay_move\x18\x05 \x01(\bR\amayMove\x12&\n" +
-	"\x0fmax_reply_bytes\x18\x06 \x01(\rR\rmaxReplyBytes\"\xf1\x01\n" +
+	"\x0fmax_reply_bytes\x18\x06 \x01(\rR\rmaxReplyBytes\x12\x1e\n" +
+	"\n" +
+	"invocation\x18\a \x01(\x06R\n" +
+	"invocation\"\xf1\x01\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
 	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x1c\n" +

@@ -361,6 +361,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r.Stamped = m.Stamped
 	r.MayMove = m.MayMove
 	r.MaxReplyBytes = m.MaxReplyBytes
+	r.Invocation = m.Invocation
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -1408,6 +1409,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 		return false
 	}
 	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
+	if this.Invocation != that.Invocation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3077,6 +3081,12 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Invocation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Invocation))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.MaxReplyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
@@ -5065,6 +5075,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 	}
 	if m.MaxReplyBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
+	}
+	if m.Invocation != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7878,6 +7891,16 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Invocation", wireType)
+			}
+			m.Invocation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Invocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -401,6 +401,8 @@ type Commit struct {
 	HadTombstone bool `protobuf:"varint,27,opt,name=had_tombstone,json=hadTombstone,proto3" json:"had_tombstone,omitempty"`
 	// The version that this commit replaces, if the answer has that record.
 	ReturnedOld api.LSN `protobuf:"varint,30,opt,name=returned_old,json=returnedOld,proto3" json:"returned_old,omitempty"`
+	// The key of the record that an abort's refusal leaves out. That version must outlast the result.
+	RefusedKey []byte `protobuf:"bytes,31,opt,name=refused_key,json=refusedKey,proto3" json:"refused_key,omitempty"`
 	// The rows of local indexes that come and go.
 	LocalPuts    [][]byte `protobuf:"bytes,40,rep,name=local_puts,json=localPuts,proto3" json:"local_puts,omitempty"`
 	LocalDeletes [][]byte `protobuf:"bytes,41,rep,name=local_deletes,json=localDeletes,proto3" json:"local_deletes,omitempty"`
@@ -601,6 +603,13 @@ func (x *Commit) GetReturnedOld() api.LSN {
 		return x.ReturnedOld
 	}
 	return 0
+}
+
+func (x *Commit) GetRefusedKey() []byte {
+	if x != nil {
+		return x.RefusedKey
+	}
+	return nil
 }
 
 func (x *Commit) GetLocalPuts() [][]byte {
@@ -2833,7 +2842,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xb4\b\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xd5\b\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -2859,7 +2868,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\x128\n" +
 	"\ttombstone\x18\x1a \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12#\n" +
 	"\rhad_tombstone\x18\x1b \x01(\bR\fhadTombstone\x12*\n" +
-	"\freturned_old\x18\x1e \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12\x1d\n" +
+	"\freturned_old\x18\x1e \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12\x1f\n" +
+	"\vrefused_key\x18\x1f \x01(\fR\n" +
+	"refusedKey\x12\x1d\n" +
 	"\n" +
 	"local_puts\x18( \x03(\fR\tlocalPuts\x12#\n" +
 	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x122\n" +

@@ -181,6 +181,11 @@ func (m *Commit) CloneVT() *Commit {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
+	if rhs := m.RefusedKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RefusedKey = tmpBytes
+	}
 	if rhs := m.LocalPuts; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1286,6 +1291,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		return false
 	}
 	if this.ReturnedOld != that.ReturnedOld {
+		return false
+	}
+	if string(this.RefusedKey) != string(that.RefusedKey) {
 		return false
 	}
 	if len(this.LocalPuts) != len(that.LocalPuts) {
@@ -2953,6 +2961,15 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if len(m.RefusedKey) > 0 {
+		i -= len(m.RefusedKey)
+		copy(dAtA[i:], m.RefusedKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.ReturnedOld != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnedOld))
@@ -5577,6 +5594,10 @@ func (m *Commit) SizeVT() (n int) {
 	if m.ReturnedOld != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReturnedOld))
 	}
+	l = len(m.RefusedKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.LocalPuts) > 0 {
 		for _, b := range m.LocalPuts {
 			l = len(b)
@@ -7910,6 +7931,37 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LocalPuts", wireType)

@@ -205,6 +205,7 @@ type TxnStep struct {
 	StampedRetry bool `protobuf:"varint,11,opt,name=stamped_retry,json=stampedRetry,proto3" json:"stamped_retry,omitempty"`
 	// As in v1.TransactRequest.
 	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
+	Invocation    uint64 `protobuf:"fixed64,24,opt,name=invocation,proto3" json:"invocation,omitempty"`
 	Fingerprint   uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
 	// All parts of the transaction are checks, so no branch will be logged.
@@ -314,6 +315,13 @@ func (x *TxnStep) GetMaxReplyBytes() uint32 {
 	return 0
 }
 
+func (x *TxnStep) GetInvocation() uint64 {
+	if x != nil {
+		return x.Invocation
+	}
+	return 0
+}
+
 func (x *TxnStep) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -401,7 +409,9 @@ type TxnPart struct {
 	// A get has none.
 	Write *api.WriteRequest `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
 	// Another part writes to the same table, and so may let go of a unique value that this one gains.
-	SharesTable   bool `protobuf:"varint,4,opt,name=shares_table,json=sharesTable,proto3" json:"shares_table,omitempty"`
+	SharesTable bool `protobuf:"varint,4,opt,name=shares_table,json=sharesTable,proto3" json:"shares_table,omitempty"`
+	// It is a stamped check by a caller who may not write to its table, and so must use up no id of those who may.
+	OfReader      bool `protobuf:"varint,5,opt,name=of_reader,json=ofReader,proto3" json:"of_reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +470,13 @@ func (x *TxnPart) GetWrite() *api.WriteRequest {
 func (x *TxnPart) GetSharesTable() bool {
 	if x != nil {
 		return x.SharesTable
+	}
+	return false
+}
+
+func (x *TxnPart) GetOfReader() bool {
+	if x != nil {
+		return x.OfReader
 	}
 	return false
 }
@@ -853,7 +870,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x83\x06\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa3\x06\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -863,7 +880,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12\x18\n" +
 	"\astamped\x18\x06 \x01(\bR\astamped\x12#\n" +
 	"\rstamped_retry\x18\v \x01(\bR\fstampedRetry\x12&\n" +
-	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\x12 \n" +
+	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\x12\x1e\n" +
+	"\n" +
+	"invocation\x18\x18 \x01(\x06R\n" +
+	"invocation\x12 \n" +
 	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vonly_checks\x18\x15 \x01(\bR\n" +
@@ -881,12 +901,13 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05BEGUN\x10\x00\x12\r\n" +
 	"\tEVALUATED\x10\x01\x12\r\n" +
 	"\tANNOUNCED\x10\x02\x12\f\n" +
-	"\bPREPARED\x10\x03\"\x85\x01\n" +
+	"\bPREPARED\x10\x03\"\xa2\x01\n" +
 	"\aTxnPart\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12!\n" +
-	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\xc1\x03\n" +
+	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\x12\x1b\n" +
+	"\tof_reader\x18\x05 \x01(\bR\bofReader\"\xc1\x03\n" +
 	"\aTxnVote\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\x06R\x06branch\x12:\n" +
 	"\aretreat\x18\x02 \x01(\x0e2 .ledgerline.wire.TxnVote.RetreatR\aretreat\x127\n" +

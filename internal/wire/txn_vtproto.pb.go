@@ -51,6 +51,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.Stamped = m.Stamped
 	r.StampedRetry = m.StampedRetry
 	r.MaxReplyBytes = m.MaxReplyBytes
+	r.Invocation = m.Invocation
 	r.Fingerprint = m.Fingerprint
 	r.OnlyChecks = m.OnlyChecks
 	r.OtherFingerprint = m.OtherFingerprint
@@ -112,6 +113,7 @@ func (m *TxnPart) CloneVT() *TxnPart {
 	r := new(TxnPart)
 	r.Item = m.Item
 	r.SharesTable = m.SharesTable
+	r.OfReader = m.OfReader
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -383,6 +385,9 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 	if string(this.OtherDigest) != string(that.OtherDigest) {
 		return false
 	}
+	if this.Invocation != that.Invocation {
+		return false
+	}
 	if !this.Others.EqualVT(that.Others) {
 		return false
 	}
@@ -426,6 +431,9 @@ func (this *TxnPart) EqualVT(that *TxnPart) bool {
 		return false
 	}
 	if this.SharesTable != that.SharesTable {
+		return false
+	}
+	if this.OfReader != that.OfReader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -772,6 +780,14 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Invocation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Invocation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.OtherDigest) > 0 {
 		i -= len(m.OtherDigest)
 		copy(dAtA[i:], m.OtherDigest)
@@ -945,6 +961,16 @@ func (m *TxnPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OfReader {
+		i--
+		if m.OfReader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.SharesTable {
 		i--
@@ -1472,6 +1498,9 @@ func (m *TxnStep) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Invocation != 0 {
+		n += 10
+	}
 	if m.Others != nil {
 		l = m.Others.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1517,6 +1546,9 @@ func (m *TxnPart) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SharesTable {
+		n += 2
+	}
+	if m.OfReader {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2169,6 +2201,16 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OtherDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Invocation", wireType)
+			}
+			m.Invocation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Invocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 290:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)
@@ -2424,6 +2466,26 @@ func (m *TxnPart) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SharesTable = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfReader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfReader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func TestALateCopyOfACancelledStampedTransactionIsNotMade(t *testing.T) {
 	send(1, false).gets(api.Error_CONDITION_FAILED)
 	s.delete("ann").succeeds()
 	send(1, false).gets(api.Error_CONDITION_FAILED)
-	s.split("ann").finish()
+	s.split("ann").completes()
 	send(1, true).gets(api.Error_CONDITION_FAILED)
 	s.get("ann").gets(api.Error_NOT_FOUND)
 
@@ -125,7 +125,7 @@ func TestARefusalThatIsSentAgainHasTheRecordThatCausedIt(t *testing.T) {
 		})
 		again[i]()
 	}
-	s.split("ann").finish()
+	s.split("ann").completes()
 	for _, check := range again {
 		check()
 	}

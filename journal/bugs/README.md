@@ -497,3 +497,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)
 - [SIGHUP ended a node without a word](bug-hang-up.md)
 - [Right ids were refused after a restart, if half of the clocks were slow](bug-peers-vote-has-no-dispute.md)
+- [A failed condition lacked its item at a split or a failover](bug-failed-condition-lacks-its-item.md)
+- [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
+- [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)

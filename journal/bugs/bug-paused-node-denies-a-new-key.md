@@ -12,4 +12,6 @@ read just on waking, calls can still be denied until the next heartbeat.
 **Test.** `TestAnAnswerFromBeforeAPauseDoesNotShowThatANodeIsInTouch`, which failed without the bound.
 
 A second test still saw denials after pauses of 2.3 to 2.5 s. By reading, the paused node led the catalog, and its successor waits
-only two seconds for the others. No fix was tried, and no test in the repository shows it.
+only two seconds for the others. Now it makes a key only once every node has it or has been silent for 3.5 s, so just after
+a failover that takes up to 1.5 s longer. `TestANewLeaderMakesNoKeyWhileASilentNodeWouldDenyIt` failed without that. An answer's age
+now also counts from the sending of its heartbeat, which covers one that is read on waking.

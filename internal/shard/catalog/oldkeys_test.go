@@ -242,3 +242,15 @@ func TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey(t *testing.T) {
 		}
 	}
 }
+
+// A node denies an unknown key for three seconds after its last heartbeat, whichever leader has answered that.
+func TestANewLeaderMakesNoKeyWhileASilentNodeWouldDenyIt(t *testing.T) {
+	w := newWorld(t, 3)
+	w.nodes[2].stop()
+	w.failOver()
+	reply := w.send(w.createKey("shop"))
+	if took := w.until("the key to be made", func() bool { return *reply != nil }); took <= 3*time.Second {
+		t.Errorf("the key was made after %v", took)
+	}
+	w.must((*reply).Error)
+}

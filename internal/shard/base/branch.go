@@ -144,7 +144,8 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		c.Request = narrowed(w.request, b.step.Digest)
 	}
 	c.PackResult = b.mayPack(w.request)
-	w.commit, w.follows, w.afterRefusal = c, ahead.last, ahead.refusal
+	w.commit, w.follows = c, ahead.last
+	w.afterRefusal = ahead.refusal
 	refusal := b.evaluate(w)
 	if refusal == nil && c.Op != wire.Commit_ABORT {
 		_, refusal = b.throttle.pressure(c)

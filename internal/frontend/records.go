@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
+	"github.com/ledgerline/ledgerline/internal/frontend/grpcapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
@@ -109,6 +110,7 @@ func (r records) Watch(req *api.ChangesRequest, stream api.Records_WatchServer) 
 	if err != nil {
 		return err
 	}
+	grpcapi.FitPages(req)
 	for page, err := range b.Gateway.Watch(ctx, req) {
 		if err == nil {
 			_, err = r.authorizeChanges(ctx, req)

@@ -479,7 +479,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Duplicates were never listed between distant nodes](bug-duplicates-between-distant-nodes.md)
 - [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
 - [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
-- [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
+- [A feed by gRPC stops at a transaction of over 4 MiB](bug-grpc-feed-at-a-large-transaction.md)
 - [A dropped voter that rebooted waited for a learner](bug-dropped-voter-waits-for-a-learner.md)
 - [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)

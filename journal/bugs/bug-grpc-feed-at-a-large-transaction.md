@@ -1,4 +1,4 @@
-# A feed by gRPC stops at a transaction of over 4 MiB (open)
+# A feed by gRPC stops at a transaction of over 4 MiB
 
 **Who found it.** The test of the clients and protocols.
 
@@ -6,7 +6,9 @@
 
 **Cause.** A cursor cannot stand within a commit, and one shard's changes of a transaction are promised together.
 
-**Fix.** None was built. To part the page would break that promise, and need a new kind of cursor in every client. The guide says
-to raise the library's limit.
+**Fix.** A page by gRPC ends within the commit, and its cursor names the rank of the next change. Cursors are opaque, so no client
+changed, and neither did the shards: the next page reads the whole commit again, and drops what has come. To cut by the hash that
+places a record would have needed no new cursor, but the records of one partition share that. A caller who had raised its library's
+limit must now say so, or gets such a commit in parts. Before data format 5 nothing is divided, since old nodes cannot read the cursor.
 
-**Test.** `TestEveryProtocolTellsWhatBecameOfLargeWrites` has an expected failure.
+**Test.** `TestEveryProtocolTellsWhatBecameOfLargeWrites`, which had an expected failure, and `TestPagesFitTheirCallerAndHaveEachChangeOnce`.

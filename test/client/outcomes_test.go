@@ -22,7 +22,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // told is what a caller learns of a transaction. Each of its parts asks for its record, whether it is made or refused.
@@ -250,8 +249,24 @@ func (r *rig) largeChanges(t *testing.T) {
 	conn, err := grpc.NewClient(r.cluster.Addresses()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
 	r.check(err)
 	defer conn.Close()
-	for page := (&api.ChangesReply{}); err == nil && len(page.Changes) == 0; {
-		page, err = api.NewRecordsClient(conn).Changes(t.Context(), &api.ChangesRequest{Table: "fed", Cursor: page.Cursor})
+	service, cursor := api.NewRecordsClient(conn), ""
+	stream, err := service.Watch(t.Context(), &api.ChangesRequest{Table: "fed"})
+	r.check(err)
+	poll := func() (*api.ChangesReply, error) {
+		return service.Changes(t.Context(), &api.ChangesRequest{Table: "fed", Cursor: cursor})
 	}
-	xfail.Known(t, "a feed by gRPC stops at a transaction of over 4 MiB", err)
+	for _, next := range []func() (*api.ChangesReply, error){poll, stream.Recv} {
+		keys, changes := map[string]bool{}, 0
+		for more := true; more || changes == 0; {
+			page, err := next()
+			r.check(err)
+			for _, c := range page.Changes {
+				keys[string(c.Key)] = true
+			}
+			cursor, more, changes = page.Cursor, page.More, changes+len(page.Changes)
+		}
+		if len(keys) != records || changes != records {
+			t.Errorf("the feed had %d changes of %d records", changes, len(keys))
+		}
+	}
 }

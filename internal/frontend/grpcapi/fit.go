@@ -30,6 +30,9 @@ const (
 
 // fitReply has a transaction refused before it commits, if its caller could not take the reply. No other write's can be so large.
 func fitReply(ctx context.Context, req any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	if feed, ok := req.(*api.ChangesRequest); ok {
+		FitPages(feed)
+	}
 	transaction, ok := req.(*api.TransactRequest)
 	if !ok {
 		return serve(ctx, req)
@@ -43,6 +46,11 @@ func fitReply(ctx context.Context, req any, _ *grpc.UnaryServerInfo, serve grpc.
 		return nil, api.Errorf(api.Error_OUTCOME_UNKNOWN, text, made.SizeVT())
 	}
 	return reply, err
+}
+
+// FitPages has a change feed come in pages that its caller can take.
+func FitPages(req *api.ChangesRequest) {
+	req.MaxReplyBytes = cmp.Or(req.MaxReplyBytes, defaultReplyBytes)
 }
 
 // trailerRoom returns how many bytes of trailers a call's caller surely takes.

@@ -70,6 +70,7 @@ func Span(p *api.FeedPosition) *api.HashSpan { return &api.HashSpan{First: p.Fir
 //
 // where a position is its last hash (8), its timeline (8), its time less the one before (a varint), and its snapshot or
 // nothing (with a length). In skippingFormat it then has how far its SkippedUs lies beyond its time (a varint).
+// In partialFormat that is followed by the tie of its Next, or 0 (a varint).
 type Cursor struct {
 	Cluster   uint64
 	Table     api.TableID
@@ -77,9 +78,9 @@ type Cursor struct {
 }
 
 const (
-	// A cursor has the later format only if it needs that, so version 0.1.0 reads all that a cluster at its format makes.
-	plainFormat, skippingFormat = 1, 2
-	cursorHead                  = 1 + 8 + 4 + 8
+	// A cursor has a later format only if it needs that, so version 0.1.0 reads all that a cluster at its format makes.
+	plainFormat, skippingFormat, partialFormat = 1, 2, 3
+	cursorHead                                 = 1 + 8 + 4 + 8
 )
 
 // String joins the neighbours that have come equally far, as those of a merged shard do.
@@ -87,6 +88,9 @@ func (c Cursor) String() string {
 	format := byte(plainFormat)
 	if slices.ContainsFunc(c.Positions, func(p *api.FeedPosition) bool { return p.SkippedUs > p.TimeUs }) {
 		format = skippingFormat
+	}
+	if slices.ContainsFunc(c.Positions, func(p *api.FeedPosition) bool { return p.Next != nil }) {
+		format = partialFormat
 	}
 	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{format}, c.Cluster), uint32(c.Table))
 	b = binary.BigEndian.AppendUint64(b, c.Positions[0].First)
@@ -101,8 +105,11 @@ func (c Cursor) String() string {
 		if s := p.Snapshot; s != nil {
 			snapshot = append(binary.AppendUvarint(nil, uint64(s.Version)), s.Key...)
 		}
-		if b = protowire.AppendBytes(b, snapshot); format == skippingFormat {
+		if b = protowire.AppendBytes(b, snapshot); format >= skippingFormat {
 			b = binary.AppendUvarint(b, uint64(max(p.SkippedUs-p.TimeUs, 0)))
+		}
+		if format == partialFormat {
+			b = binary.AppendUvarint(b, p.Next.GetTie())
 		}
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
@@ -110,7 +117,8 @@ func (c Cursor) String() string {
 
 // Alike reports whether two positions have come equally far.
 func Alike(a, b *api.FeedPosition) bool {
-	return a.TimeUs == b.TimeUs && a.Timeline == b.Timeline && a.SkippedUs == b.SkippedUs && a.Snapshot.EqualVT(b.Snapshot)
+	return a.TimeUs == b.TimeUs && a.Timeline == b.Timeline && a.SkippedUs == b.SkippedUs && a.Snapshot.EqualVT(b.Snapshot) &&
+		a.Next.EqualVT(b.Next)
 }
 
 // maxPositions allows for a table of the most shards, in the middle of being resharded.
@@ -121,7 +129,7 @@ func ParseCursor(text string) (Cursor, error) {
 	damaged := api.Errorf(api.Error_INVALID, "the cursor is damaged; pass it on just as the change feed returned it")
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(b) - crc32.Size
-	if err != nil || end <= cursorHead || b[0] != plainFormat && b[0] != skippingFormat ||
+	if err != nil || end <= cursorHead || b[0] < plainFormat || b[0] > partialFormat ||
 		crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return Cursor{}, damaged
 	}
@@ -167,6 +175,15 @@ func parsePosition(b []byte, format byte, before *api.FeedPosition) (_ *api.Feed
 		return nil, nil
 	} else if beyond > 0 {
 		p.SkippedUs = p.TimeUs + int64(beyond)
+	}
+	if rest = rest[n:]; format == skippingFormat {
+		return p, rest
+	}
+	tie, n := binary.Uvarint(rest)
+	if n <= 0 || tie != 0 && beyond == 0 {
+		return nil, nil
+	} else if tie != 0 {
+		p.Next = &api.ChangeRank{TimeUs: p.TimeUs + 1, Tie: tie}
 	}
 	return p, rest[n:]
 }

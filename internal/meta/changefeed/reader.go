@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 const (
@@ -40,6 +41,8 @@ type Reader struct {
 	heardAt time.Time
 	// trimmed is the highest that has come with a first position.
 	trimmed *api.ChangeRank
+	// divides says that a page may end within a commit (partial.go).
+	divides bool
 }
 
 type part struct {
@@ -84,6 +87,7 @@ func (r *Reader) Bind(view *topology.View) error {
 	table, err := r.Source(view)
 	if err == nil {
 		r.cluster, r.table = view.Cluster, table.Id
+		r.divides = r.req.MaxReplyBytes != 0 && r.req.Backup == nil && !version.Lacks(view.Format, version.Format5)
 	}
 	return err
 }
@@ -161,13 +165,18 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p := c.part
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
 	p.pasts = reply.Pasts
+	if p.at.Next != nil {
+		dropBefore(p.at.Next, reply)
+	}
 	if p.at.TimeUs == 0 { // A node of version 0.1.0 tells no more than the position.
 		r.trimmed = Higher(r.trimmed, cmp.Or(reply.Trimmed, LastRankAt(reply.To.TimeUs)))
 	} else if len(reply.Changes) > 0 && reply.Changes[0].TimeUs > p.at.TimeUs {
 		// Even if no page has room for the answer, the part has come to just before its first change.
 		p.at = p.at.CloneVT()
 		p.at.TimeUs, p.at.Timeline = reply.Changes[0].TimeUs-1, reply.To.Timeline
-		p.throughUs = max(p.throughUs, p.at.TimeUs)
+		if p.throughUs = max(p.throughUs, p.at.TimeUs); p.at.Next.GetTimeUs() <= p.at.TimeUs {
+			p.at.Next = nil
+		}
 	}
 	if reply.NowUs > r.nowUs {
 		r.nowUs, r.heardAt = reply.NowUs, now
@@ -259,7 +268,7 @@ func (r *Reader) take() {
 }
 
 func (r *Reader) takeAnswer(p *part) {
-	page, reply := &r.page, p.held
+	page, reply := &r.page, r.fitted(p.held)
 	if len(reply.Changes) > 0 {
 		page.changes, page.answers = append(page.changes, reply.Changes...), append(page.answers, reply)
 	}
@@ -284,6 +293,7 @@ func (r *Reader) finish(now time.Time) *api.ChangesReply {
 	for _, p := range r.parts {
 		cursor.Positions = append(cursor.Positions, p.at)
 		reply.InSnapshot = reply.InSnapshot || p.at.Snapshot != nil
+		reply.InTransaction = reply.InTransaction || p.at.Next != nil
 		if !p.current || p.meeting {
 			reply.More, reply.LagMs = true, max(reply.LagMs, uint64(max(nowUs-p.throughUs, 0)/1000))
 		}

@@ -5,19 +5,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 // watchToEnd watches a table each of whose shards has some changes of one size, until a page says that there is no
 // more. No time passes meanwhile. It returns how many changes came, and the most bytes that the reader held.
 func watchToEnd(t *testing.T, shards uint32, changes int64, size int) (got, held int) {
-	table := &api.Table{Id: 1, Name: "t"}
-	for i := range shards {
-		table.Ranges = append(table.Ranges, &api.Range{Shard: api.ShardID(10 + i), Start: schema.Segment(i,
-			shards).First})
-	}
-	view := new(topology.View).Apply(&api.Delta{Version: 1, Tables: []*api.Table{table}})
+	view := viewOfShards(shards)
 	now, record := time.Unix(1, 0), make([]byte, size)
 	r, err := NewReader(&api.ChangesRequest{Table: "t"})
 	if err != nil || r.Bind(view) != nil {

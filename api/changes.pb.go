@@ -98,8 +98,11 @@ type ChangesRequest struct {
 	PastsAtUs []int64 `protobuf:"varint,11,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
 	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
 	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, a transaction's changes are divided among pages that take at most so many bytes, or 4 MiB if that is more.
+	// By plain gRPC, 0 stands for 4 MiB, which is what gRPC's libraries take unless they are told otherwise. From format 5 on.
+	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangesRequest) Reset() {
@@ -216,6 +219,13 @@ func (x *ChangesRequest) GetIgnoresUnchanged() bool {
 	return false
 }
 
+func (x *ChangesRequest) GetMaxReplyBytes() uint32 {
+	if x != nil {
+		return x.MaxReplyBytes
+	}
+	return 0
+}
+
 // BackupRead also reads the changes that are kept only for backups. They come without `old`, and without `key` unless they are deletes.
 type BackupRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +298,9 @@ type ChangesReply struct {
 	// Only without a cursor: none of the shards has deleted a later change than this.
 	Trimmed *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// For each of `pasts_at_us`, a digest that changes if a shard is set back to before that time.
-	Pasts         []uint32 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	Pasts []uint32 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	// Some shard's changes of one commit time have come only in part so far, because of `max_reply_bytes`.
+	InTransaction bool `protobuf:"varint,9,opt,name=in_transaction,json=inTransaction,proto3" json:"in_transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +389,13 @@ func (x *ChangesReply) GetPasts() []uint32 {
 		return x.Pasts
 	}
 	return nil
+}
+
+func (x *ChangesReply) GetInTransaction() bool {
+	if x != nil {
+		return x.InTransaction
+	}
+	return false
 }
 
 // ChangeRank is a change's place in one order of all of a table's changes.
@@ -533,7 +552,9 @@ type FeedPosition struct {
 	// Unless nil, the snapshot is still to be finished.
 	Snapshot *SnapshotPosition `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Unless 0, the snapshot has left out records because of changes up to this time, which the reader has yet to reach.
-	SkippedUs     int64 `protobuf:"varint,6,opt,name=skipped_us,json=skippedUs,proto3" json:"skipped_us,omitempty"`
+	SkippedUs int64 `protobuf:"varint,6,opt,name=skipped_us,json=skippedUs,proto3" json:"skipped_us,omitempty"`
+	// Unless nil, the reader also has the changes of this one's time that rank below it. Shards pay it no heed.
+	Next          *ChangeRank `protobuf:"bytes,7,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +629,13 @@ func (x *FeedPosition) GetSkippedUs() int64 {
 		return x.SkippedUs
 	}
 	return 0
+}
+
+func (x *FeedPosition) GetNext() *ChangeRank {
+	if x != nil {
+		return x.Next
+	}
+	return nil
 }
 
 // SnapshotPosition says that the records from a key on are still to come, if they have a version up to this one.
@@ -1021,7 +1049,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xc1\x03\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xe9\x03\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -1035,7 +1063,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\buntil_us\x18\n" +
 	" \x01(\x03R\auntilUs\x12\x1e\n" +
 	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"*\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\x12&\n" +
+	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\"*\n" +
 	"\x05Start\x12\n" +
 	"\n" +
 	"\x06OLDEST\x10\x00\x12\a\n" +
@@ -1044,7 +1073,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\x85\x02\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xac\x02\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1054,7 +1083,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"inSnapshot\x12\x15\n" +
 	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\x123\n" +
 	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\b \x03(\rR\x05pasts\"7\n" +
+	"\x05pasts\x18\b \x03(\rR\x05pasts\x12%\n" +
+	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -1065,7 +1095,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x03old\x18\x03 \x01(\fR\x03old\x12!\n" +
 	"\aversion\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12!\n" +
-	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\"\xc9\x01\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\"\xf8\x01\n" +
 	"\fFeedPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x17\n" +
@@ -1073,7 +1103,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12;\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x1f.ledgerline.v1.SnapshotPositionR\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"skipped_us\x18\x06 \x01(\x03R\tskippedUs\"G\n" +
+	"skipped_us\x18\x06 \x01(\x03R\tskippedUs\x12-\n" +
+	"\x04next\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\x04next\"G\n" +
 	"\x10SnapshotPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xcd\x02\n" +
@@ -1142,16 +1173,17 @@ var file_api_changes_proto_depIdxs = []int32{
 	5,  // 2: ledgerline.v1.ChangesReply.changes:type_name -> ledgerline.v1.Change
 	4,  // 3: ledgerline.v1.ChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
 	7,  // 4: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
-	6,  // 5: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
-	0,  // 6: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
-	5,  // 7: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
-	6,  // 8: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
-	4,  // 9: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 5: ledgerline.v1.FeedPosition.next:type_name -> ledgerline.v1.ChangeRank
+	6,  // 6: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
+	0,  // 7: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
+	5,  // 8: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
+	6,  // 9: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
+	4,  // 10: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_changes_proto_init() }

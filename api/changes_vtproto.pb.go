@@ -37,6 +37,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.Backup = m.Backup.CloneVT()
 	r.UntilUs = m.UntilUs
 	r.IgnoresUnchanged = m.IgnoresUnchanged
+	r.MaxReplyBytes = m.MaxReplyBytes
 	if rhs := m.PastsAtUs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -82,6 +83,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r.InSnapshot = m.InSnapshot
 	r.NowUs = m.NowUs
 	r.Trimmed = m.Trimmed.CloneVT()
+	r.InTransaction = m.InTransaction
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -168,6 +170,7 @@ func (m *FeedPosition) CloneVT() *FeedPosition {
 	r.Timeline = m.Timeline
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.SkippedUs = m.SkippedUs
+	r.Next = m.Next.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -356,6 +359,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 			return false
 		}
 	}
+	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
 	if this.IgnoresUnchanged != that.IgnoresUnchanged {
 		return false
 	}
@@ -440,6 +446,9 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.InTransaction != that.InTransaction {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -529,6 +538,9 @@ func (this *FeedPosition) EqualVT(that *FeedPosition) bool {
 		return false
 	}
 	if this.SkippedUs != that.SkippedUs {
+		return false
+	}
+	if !this.Next.EqualVT(that.Next) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -773,6 +785,11 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MaxReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.PastsAtUs) > 0 {
 		var pksize2 int
 		for _, num := range m.PastsAtUs {
@@ -930,6 +947,16 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InTransaction {
+		i--
+		if m.InTransaction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Pasts) > 0 {
 		var pksize2 int
@@ -1159,6 +1186,16 @@ func (m *FeedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Next != nil {
+		size, err := m.Next.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.SkippedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedUs))
@@ -1623,6 +1660,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.MaxReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
+	}
 	if m.IgnoresUnchanged {
 		n += 3
 	}
@@ -1684,6 +1724,9 @@ func (m *ChangesReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.InTransaction {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1761,6 +1804,10 @@ func (m *FeedPosition) SizeVT() (n int) {
 	}
 	if m.SkippedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedUs))
+	}
+	if m.Next != nil {
+		l = m.Next.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,6 +2324,25 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastsAtUs", wireType)
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplyBytes", wireType)
+			}
+			m.MaxReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplyBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresUnchanged", wireType)
@@ -2697,6 +2763,26 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pasts", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTransaction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InTransaction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3150,6 +3236,42 @@ func (m *FeedPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Next", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Next == nil {
+				m.Next = &ChangeRank{}
+			}
+			if err := m.Next.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

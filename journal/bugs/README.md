@@ -497,3 +497,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)
 - [SIGHUP ended a node without a word](bug-hang-up.md)
 - [Right ids were refused after a restart, if half of the clocks were slow](bug-peers-vote-has-no-dispute.md)
+- [A walk missed a row that had moved, even with the token of that write](bug-walk-misses-a-row-with-its-token.md)

@@ -9,6 +9,7 @@ its new one, which is out of order. To refuse the cursor instead would end every
 A row that moves ahead of the cursor belongs in a later page from then on, so to leave it out there would break P5, and P3 with
 the token. Pages from a snapshot would have each row once, but also rows that have stopped matching, against P4. To refuse only
 when the token is later than the cursor would end the plainest use of a session: closing each order of a page, and reading on.
+That was too pessimistic: [a later fix](bug-walk-misses-a-row-with-its-token.md) refuses only where a row may have crossed.
 
 **An undecided transaction holds its records.** A shard that has prepared cannot tell a home that has committed and answered
 from one that never will. Either version of the record could so be a wrong answer, and it must wait.

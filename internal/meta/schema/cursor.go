@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,19 +22,32 @@ type cursor struct {
 	key    []byte
 	before bool
 	// back says that the page ends at the gap. Otherwise it begins there.
-	back bool
+	back  bool
+	stamp Stamp
+}
+
+// Stamp says how a cursor's page was read, so that the next can tell which writes have come between them.
+type Stamp struct {
+	// At is a time before the reading, and Clock names the leader whose time that is.
+	Clock uint64
+	At    time.Duration
+	// Tokens is a digest of those that the page reflected.
+	Tokens uint64
 }
 
 // As text, a cursor is unpadded URL-safe base64 of:
 //
-//	format and flags (1 byte) | the entry's key, less the value | checksum (4)
+//	format and flags (1 byte) | stamp (24, if flagged) | the entry's key, less the value | checksum (4)
 //
 // The checksum also covers the index, the value and the query's order, so a cursor from another query looks
-// damaged. It knows nothing of buckets or builds. Data format 3 has only the cursors without flags.
+// damaged. It knows nothing of buckets or builds. Data format 3 has only the cursors without flags,
+// and format 4 none with a stamp.
 const (
 	cursorFormat = 1
+	stampFlag    = 1 << 5
 	beforeFlag   = 1 << 6
 	backFlag     = 1 << 7
+	stampSize    = 24
 	checksumSize = 4
 )
 
@@ -42,7 +56,7 @@ var cursorEncoding = base64.RawURLEncoding.Strict()
 // GoesBack reports whether a cursor leads to an earlier page.
 func GoesBack(text string) bool {
 	b, _ := cursorEncoding.DecodeString(text)
-	return len(b) > 0 && b[0]&^beforeFlag == cursorFormat|backFlag
+	return len(b) > 0 && b[0]&^(stampFlag|beforeFlag) == cursorFormat|backFlag
 }
 
 // Cursor returns the cursor that resumes the query after an entry.
@@ -50,9 +64,9 @@ func (p *Plan) Cursor(lastEntryKey []byte) string { return p.encode(cursor{key: 
 
 // Finish takes a query's page with its rows as they were read, and the key after which more may be read, or nil.
 // It gives the page its cursors, and puts the rows in the query's order.
-func (p *Plan) Finish(page *api.QueryReply, end []byte, format uint32) {
-	onward := cursor{key: end, before: p.start.back, back: p.start.back}
-	returning := cursor{key: p.start.key, before: p.start.before, back: !p.start.back}
+func (p *Plan) Finish(page *api.QueryReply, end []byte, stamp Stamp, format uint32) {
+	onward := cursor{key: end, before: p.start.back, back: p.start.back, stamp: stamp}
+	returning := cursor{key: p.start.key, before: p.start.before, back: !p.start.back, stamp: stamp}
 	if version.Behind(format) {
 		returning.key = nil // The next page may go to a node of the last release.
 	}
@@ -69,7 +83,14 @@ func (p *Plan) encode(c cursor) string {
 	if c.key == nil {
 		return ""
 	}
-	b := append(append(make([]byte, 0, scratchBytes), cursorFormat), c.key[len(p.Value):]...)
+	b := append(make([]byte, 0, scratchBytes), cursorFormat)
+	if c.stamp != (Stamp{}) {
+		b[0] |= stampFlag
+		for _, n := range []uint64{c.stamp.Clock, uint64(c.stamp.At), c.stamp.Tokens} {
+			b = binary.BigEndian.AppendUint64(b, n)
+		}
+	}
+	b = append(b, c.key[len(p.Value):]...)
 	if c.before {
 		b[0] |= beforeFlag
 	}
@@ -97,12 +118,18 @@ func (p *Plan) resume(text string) error {
 		return nil
 	}
 	b, err := cursorEncoding.DecodeString(text)
-	end := len(b) - checksumSize
-	if err != nil || end < 1 || end > p.index.maxKeyBytes || b[0]&^(beforeFlag|backFlag) != cursorFormat ||
+	keyAt, end := 1, len(b)-checksumSize
+	if len(b) > 0 && b[0]&stampFlag != 0 {
+		keyAt += stampSize
+	}
+	if err != nil || end < keyAt || end-keyAt >= p.index.maxKeyBytes || b[0]&^(stampFlag|beforeFlag|backFlag) != cursorFormat ||
 		binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
 		return damagedCursor()
 	}
-	c := cursor{key: slices.Concat(p.Value, b[1:end]), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0}
+	c := cursor{key: slices.Concat(p.Value, b[keyAt:end]), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0}
+	if word := binary.BigEndian.Uint64; keyAt > 1 {
+		p.Stamp = Stamp{Clock: word(b[1:]), At: time.Duration(word(b[9:])), Tokens: word(b[17:])}
+	}
 	if c.back && p.count {
 		return invalid("a count cannot go back: count with a range instead of the previous cursor")
 	}
@@ -111,6 +138,7 @@ func (p *Plan) resume(text string) error {
 	if c.before == p.Descending {
 		above = append(above, 0)
 	}
+	p.wholeLo, p.wholeHi = p.Lo, p.Hi
 	p.start, p.Descending = c, p.Descending != c.back
 	if p.Descending && bytes.Compare(above, p.Hi) < 0 {
 		p.Hi = above
@@ -119,6 +147,15 @@ func (p *Plan) resume(text string) error {
 		p.Lo = above
 	}
 	return nil
+}
+
+// Resumes reports whether the query has a cursor.
+func (p *Plan) Resumes() bool { return p.start.key != nil }
+
+// Crosses reports whether a row that moves between two keys leaves what a cursor has yet to read for what it has passed.
+func (p *Plan) Crosses(from, to []byte) bool {
+	in := func(key, lo, hi []byte) bool { return bytes.Compare(lo, key) <= 0 && bytes.Compare(key, hi) < 0 }
+	return in(from, p.Lo, p.Hi) && !in(to, p.Lo, p.Hi) && in(to, p.wholeLo, p.wholeHi)
 }
 
 func damagedCursor() error {

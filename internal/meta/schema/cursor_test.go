@@ -32,7 +32,7 @@ func pageOfOrders(t *testing.T, q *api.QueryRequest, format uint32, ids ...int) 
 			page.Versions, last = append(page.Versions, api.LSN(id)), e.Key
 		}
 	}
-	p.Finish(page, end, format)
+	p.Finish(page, end, Stamp{}, format)
 	return page
 }
 

@@ -55,6 +55,10 @@ type Plan struct {
 
 	// start is where the page begins. It has no key on a first page.
 	start cursor
+	// Stamp is that of the cursor, or zero.
+	Stamp Stamp
+	// These are Lo and Hi as they were before the cursor narrowed them.
+	wholeLo, wholeHi []byte
 
 	count   bool
 	project []string

@@ -74,9 +74,10 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		return shard.AsError(err)
 	}
 	for _, e := range before {
-		if !bytes.Equal(e.Key, entryUnder(after, valueOf(e)).Key) {
+		if next := entryUnder(after, valueOf(e)).Key; !bytes.Equal(e.Key, next) {
 			leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, e, b.widthOf(old, valueOf(e)))
 			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.hasFormat5()
+			leave.Reorders = next != nil && l.hasFormat5()
 			c.Mutations = append(c.Mutations, leave)
 			l.needMark(w, b, leave)
 		}

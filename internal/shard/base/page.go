@@ -95,7 +95,7 @@ func (r *reads) query(req *shard.Request) {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	p.Finish(pg.QueryReply, pg.end, r.term.View().Format)
+	p.Finish(pg.QueryReply, pg.end, schema.Stamp{}, r.term.View().Format)
 	r.send(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
 		return bytes.HasPrefix(changed, p.Value)
 	})

@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -22,20 +21,6 @@ func (c *call) failsWithin(d time.Duration) error {
 		return c.reply.Error
 	}
 	return nil
-}
-
-func TestAWalkWithATokenHasARowThatMovesBehindItsCursor(t *testing.T) {
-	s := begin(t)
-	orders := s.ready(openOrders())
-	tokens := []string{s.open("ann", 2).token(), s.open("bob", 3).token()}
-	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: tokens})
-	first.shows("ann")
-	rest := orders.query(&api.QueryRequest{Cursor: first.reply.GetQuery().Cursor, Tokens: []string{s.open("bob", 1).token()}})
-	var missed error
-	if !slices.Contains(rest.ids(), "bob") {
-		missed = fmt.Errorf("the second page has %v", rest.ids())
-	}
-	xfail.Known(t, "a walk misses a row that moves between its pages", missed)
 }
 
 func TestARecordCanBeReadWhileItsTransactionsHomeIsSilent(t *testing.T) {

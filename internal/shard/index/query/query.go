@@ -13,6 +13,7 @@
 //	total.go     counting a range of any length
 //	whole.go     this shard's part in a scan of the whole index
 //	departures.go  the rows that have just left for other values
+//	crossings.go  the rows that have moved behind a walk's cursor
 //	large.go     reading pages of large records one at a time, with rests
 //	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
@@ -101,9 +102,10 @@ type Server struct {
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
 	// totals holds the scans that are counting. See NoteVisible.
-	totals     []*scan
-	departures departures
-	spareRows  []state.Entry // see recycle
+	totals      []*scan
+	departures  departures
+	reorderings reorderings
+	spareRows   []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
 }
@@ -113,6 +115,7 @@ func NewLeader(s *state.State, term shard.Term, entries Entries, hotspots Hotspo
 	return &Server{
 		state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options,
 		windows: windows{}, large: map[uint64]*largeScans{}, departures: departures{since: term.Now()},
+		reorderings: newReorderings(s, term),
 	}
 }
 
@@ -170,7 +173,8 @@ func (s *Server) Tick() {
 	}
 	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
 	s.dropEndedTotals()
-	if len(s.departures.all) > 0 {
+	if len(s.departures.all)+len(s.reorderings.all) > 0 {
+		s.reorderings.trim(s.env.Now())
 		s.departures.trim(s.env.Now())
 	}
 }
@@ -248,11 +252,18 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.entries.Await(req, p.positions, func() {
-		width := s.entries.Width(p.Value)
+		width, began, crossed := s.entries.Width(p.Value), s.env.Now(), s.lastCrossing(p)
 		s.scatterGather(req, q, p, width, func(whole page) {
 			if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
 				s.servePage(req, q, p)
 				return
+			}
+			if whole.crossed || !s.precedesCursor(crossed, p) {
+				s.refuseCrossed(req, whole)
+				return
+			}
+			if whole.reordered || s.reorderings.any {
+				whole.stamp = schema.Stamp{Clock: s.reorderings.clock, At: began, Tokens: digestOf(p.positions)}
 			}
 			answer := s.answerOf(whole, p.Plan)
 			answer.Relays = s.hotspots.Relays(p.Value)
@@ -268,7 +279,12 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 	p.roundBytes = max(p.pageBytes, sharedRoundBytes)
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
-			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}
+			bucket := part.asBucket()
+			bucket.Reordered = s.reorderings.any
+			if crossed := s.lastCrossing(p); crossed != never {
+				bucket.CrossedUs = new(uint64((s.env.Now() - crossed).Microseconds()))
+			}
+			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: bucket}}
 			s.recycle(part)
 			s.entries.Confirm(req, func() { req.Reply(reply) })
 		})

@@ -64,7 +64,10 @@ func (sc *scan) countOn() {
 
 // NoteVisible must be called as the Entries begin to reflect some mutations.
 func (s *Server) NoteVisible(mutations []*wire.Mutation) {
-	for _, change := range mutations {
+	for i, change := range mutations {
+		if change.Reorders {
+			s.noteReordering(change, mutations[i+1:])
+		}
 		if change.Moves {
 			s.departures.note(change, s.env.Now())
 		}

@@ -1,0 +1,86 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// walkAmid walks over twelve orders, two to a page, and has a session write between the pages. The value may be spread,
+// and its leaders may fail. It returns how many of the orders it has met, and whether it was refused.
+func walkAmid(t *testing.T, seed uint64, write func(s *scenario, rng *rand.Rand, page []string) *call) (met int, refused bool) {
+	t.Helper()
+	s, rng := begin(t), rand.New(rand.NewPCG(seed, 0))
+	orders, width := s.ready(fourShards()), 1+3*int(seed%2)
+	if width > 1 {
+		orders.spread(uint32(width)).succeeds()
+		s.Run(time.Second)
+	}
+	q := &api.QueryRequest{Limit: 2, Descending: rng.IntN(2) == 0}
+	for i := range 12 {
+		q.Tokens = append(q.Tokens, s.open(fmt.Sprint("order", i), i).token())
+	}
+	seen := map[string]bool{}
+	for ids := []string(nil); ids == nil || q.Cursor != ""; {
+		if w := write(s, rng, ids); w != nil {
+			q.Tokens = append(q.Tokens, w.token())
+		}
+		if seed%4 >= 2 {
+			s.Run(time.Duration(rng.IntN(2)) * time.Second) // The change may or may not have been logged.
+			orders.bucket(doc(`"merchant":1`), rng.IntN(width)).FailOver()
+		}
+		page := orders.query(q.CloneVT())
+		if page.code() == api.Error_NOT_CURRENT {
+			q.Tokens = nil
+			orders.query(q).succeeds()
+			return len(seen), true
+		}
+		ids, q.Cursor = page.ids(), page.reply.GetQuery().Cursor
+		for _, id := range ids {
+			seen[id] = true
+		}
+	}
+	return len(seen), false
+}
+
+func moveAny(s *scenario, rng *rand.Rand, _ []string) *call {
+	return s.open(fmt.Sprint("order", rng.IntN(12)), rng.IntN(12))
+}
+
+func TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if met, refused := walkAmid(t, seed, moveAny); !refused && met != 12 {
+				t.Errorf("the walk has %d of 12 orders", met)
+			}
+		})
+	}
+}
+
+func TestAWalkThatMissesNothingGoesOn(t *testing.T) {
+	for name, write := range map[string]func(*scenario, *rand.Rand, []string) *call{
+		"closing its orders": func(s *scenario, _ *rand.Rand, page []string) *call {
+			if page == nil {
+				return nil
+			}
+			return s.closeOrder(page[0])
+		},
+		"after a move": func(s *scenario, rng *rand.Rand, page []string) *call {
+			if page != nil {
+				return nil
+			}
+			return moveAny(s, rng, nil)
+		},
+	} {
+		for seed := range uint64(20) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				if met, refused := walkAmid(t, seed, write); refused || met != 12 {
+					t.Errorf("the walk has %d of 12 orders (refused: %v)", met, refused)
+				}
+			})
+		}
+	}
+}

@@ -169,10 +169,14 @@ func isSmall(stays []*stay) bool {
 	return true
 }
 
-// cursorPosition returns the position that a cursor names, or "". A cursor is a byte, the ordering fields as a key, and a checksum.
+// cursorPosition returns the position that a cursor names, or "". A cursor is a byte, a stamp if that says so,
+// the ordering fields as a key, and a checksum.
 func cursorPosition(cursor string) string {
-	const checksumBytes = 4
+	const stampFlag, stampBytes, checksumBytes = 1 << 5, 24, 4
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
+	if len(raw) > stampBytes && raw[0]&stampFlag != 0 {
+		raw = raw[stampBytes:]
+	}
 	if err != nil || len(raw) <= 1+checksumBytes {
 		return ""
 	}

@@ -104,6 +104,11 @@ func (p printer) deliverChanges(
 		if once && !page.More {
 			break
 		}
+		if !page.More {
+			if err := out.CaughtUp(); err != nil {
+				return err
+			}
+		}
 	}
 	return out.Finish(ctx)
 }

@@ -80,3 +80,20 @@ func (c watchPlace) Save(lines []byte) error {
 	// If a power cut brought the lines back, they would be delivered after later changes of their keys.
 	return syncDirectoryOf(c.path())
 }
+
+func (c watchPlace) unendedPath() string { return c.cursorFile + ".unended" }
+
+func (c watchPlace) Unended() string {
+	pipe, _ := os.ReadFile(c.unendedPath())
+	return string(pipe)
+}
+
+func (c watchPlace) SetUnended(pipe string) error {
+	if pipe != "" {
+		return os.WriteFile(c.unendedPath(), []byte(pipe), 0o600)
+	}
+	if err := os.Remove(c.unendedPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -27,5 +27,8 @@ func (c Command) Deliver(ctx context.Context, page []byte, safe func() error) er
 	return safe()
 }
 
+// CaughtUp implements Outlet.
+func (Command) CaughtUp() error { return nil }
+
 // Finish implements Outlet.
 func (Command) Finish(context.Context) error { return nil }

@@ -7,7 +7,7 @@
 //     is safe once it has been read, and the last lines of the output are kept for the next run.
 //
 // Those lines are dropped when a run comes to its end. A reader reads again only when it has run out of whole lines. So a
-// page's last newline is held back until all else has been read, and to read that shows that the reader has dealt with
+// page's last line is held back until all else has been read, and to read that shows that the reader has dealt with
 // every line but the last. That one is taken for safe if the reader stays for a while.
 package delivery
 
@@ -24,6 +24,8 @@ type Outlet interface {
 	// Deliver passes on a page, which is empty or ends with a newline. It calls safe once this page and all before it
 	// are safe.
 	Deliver(ctx context.Context, page []byte, safe func() error) error
+	// CaughtUp is called after a page that has left no more to be delivered for now.
+	CaughtUp() error
 	// Finish is called after the last page, unless the work has failed or been interrupted.
 	Finish(ctx context.Context) error
 }
@@ -40,9 +42,11 @@ func To(w io.Writer, memo Memo) (Outlet, error) {
 	case info.Mode().IsRegular():
 		return synced{file}, endLastLine(file, info.Size())
 	case info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
-		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, stay: time.Second, tail: tail{memo: memo}}
-		_, err := p.unread()
-		return p, err
+		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, name: nameOf(info), stay: time.Second, tail: tail{memo: memo}}
+		if _, err := p.unread(); err != nil {
+			return nil, err
+		}
+		return p, p.endLastLine()
 	}
 	return Plain{w}, nil
 }
@@ -57,6 +61,9 @@ func (p Plain) Deliver(_ context.Context, page []byte, safe func() error) error 
 	}
 	return safe()
 }
+
+// CaughtUp implements Outlet.
+func (Plain) CaughtUp() error { return nil }
 
 // Finish implements Outlet.
 func (Plain) Finish(context.Context) error { return nil }
@@ -103,6 +110,7 @@ func (s synced) Deliver(ctx context.Context, page []byte, safe func() error) err
 	})
 }
 
+func (synced) CaughtUp() error              { return nil }
 func (synced) Finish(context.Context) error { return nil }
 
 // endLastLine keeps a line that a crash has cut short from spoiling the next one. A file that may not be read stays as it is.

@@ -66,24 +66,36 @@ func TestNoLineThatAReaderHasYetToDealWithIsLost(t *testing.T) {
 		if w.Close(); passed > taken {
 			t.Fatalf("seed %d: the cursor has passed %d lines, and the reader has asked for only %d", seed, passed, taken)
 		}
-		if owed := strings.Join(written[min(dealtWith, passed):passed], ""); !strings.HasSuffix(string(kept), owed) || passed < dealtWith-2*mostLines {
-			t.Fatalf("seed %d: the cursor has passed %d lines, %d were dealt with, and %d bytes are kept", seed, passed, dealtWith, len(kept))
+		if owed := strings.Join(written[min(dealtWith, passed):passed], ""); !strings.HasSuffix(string(kept.lines), owed) || passed < dealtWith-2*mostLines {
+			t.Fatalf("seed %d: the cursor has passed %d lines, %d were dealt with, and %d bytes are kept", seed, passed, dealtWith, len(kept.lines))
 		}
-		if want := string(kept); runInto(t, &kept, true, "") != want {
+		if want := string(kept.lines); runInto(t, &kept, true, "") != want {
 			t.Fatalf("seed %d: the next run does not deliver what was kept", seed)
 		}
 	}
 }
 
-type memo []byte
+type memo struct {
+	lines   []byte
+	unended string
+}
 
-func (m *memo) Load() ([]byte, error)     { return *m, nil }
-func (m *memo) Append(lines []byte) error { return m.Save(slices.Concat(*m, lines)) }
+func (m *memo) Load() ([]byte, error)     { return m.lines, nil }
+func (m *memo) Append(lines []byte) error { return m.Save(slices.Concat(m.lines, lines)) }
+func (m *memo) Unended() string           { return m.unended }
 
 func (m *memo) Save(lines []byte) error {
-	*m = bytes.Clone(lines)
+	m.lines = bytes.Clone(lines)
 	return nil
 }
+
+func (m *memo) SetUnended(pipe string) error {
+	m.unended = pipe
+	return nil
+}
+
+// caughtUp stands among the pages where the run has no more for now.
+const caughtUp = "caught up"
 
 // runInto delivers pages to a pipe whose reader takes all that comes, and returns that.
 func runInto(t *testing.T, kept *memo, finishes bool, pages ...string) string {
@@ -99,6 +111,10 @@ func runInto(t *testing.T, kept *memo, finishes bool, pages ...string) string {
 	out, err := Resume(out, kept)
 	passed := 0
 	for _, page := range pages {
+		if page == caughtUp {
+			passed, err = passed+1, errors.Join(err, out.CaughtUp())
+			continue
+		}
 		err = errors.Join(err, out.Deliver(t.Context(), []byte(page), func() error {
 			passed++
 			return nil
@@ -131,22 +147,22 @@ func TestTheKeptLinesAreBoundedAndWholeAndGoToAnyOutlet(t *testing.T) {
 	for i := range 9 {
 		pages = append(pages, strings.Repeat(fmt.Sprint(i), TailBytes*2/5)+"\n")
 	}
-	if runInto(t, &kept, false, pages...); len(kept) > 2*TailBytes {
-		t.Errorf("%d bytes are kept", len(kept))
+	if runInto(t, &kept, false, pages...); len(kept.lines) > 2*TailBytes {
+		t.Errorf("%d bytes are kept", len(kept.lines))
 	}
-	kept = append(kept, "cut by a cra"...)
+	kept.lines = append(kept.lines, "cut by a cra"...)
 	var got strings.Builder
 	out, err := Resume(Plain{&got}, &kept)
 	err = errors.Join(err, out.Deliver(t.Context(), []byte("next\n"), func() error { return nil }))
-	if err != nil || got.String() != strings.Join(pages[6:], "")+"next\n" || len(kept) > 0 {
-		t.Errorf("%d bytes were delivered and %d are still kept, with %v", got.Len(), len(kept), err)
+	if err != nil || got.String() != strings.Join(pages[6:], "")+"next\n" || len(kept.lines) > 0 {
+		t.Errorf("%d bytes were delivered and %d are still kept, with %v", got.Len(), len(kept.lines), err)
 	}
 }
 
 func TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded(t *testing.T) {
 	var kept memo
 	var lost error
-	if runInto(t, &kept, true, "a\n"); len(kept) == 0 {
+	if runInto(t, &kept, true, "a\n"); len(kept.lines) == 0 {
 		lost = errors.New("nothing is kept of a line that the reader has only taken")
 	}
 	xfail.Known(t, "a reader that dies after `watch --exit` has ended loses its lines", lost)
@@ -155,8 +171,8 @@ func TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded(t *testing.T) {
 // Each run ends with its readers' death, while a later stage of their pipeline still holds the first line.
 func TestALineIsNotLostWithALaterStageOfAPipeline(t *testing.T) {
 	for bug, runs := range map[string][]string{
-		"a later stage that dies twice with the same lines loses them": {"a\nb\n", ""},
-		"a later stage that dies over a MiB behind loses its lines":    {"a\n" + strings.Repeat("b", TailBytes) + "\n"},
+		"a later stage that dies twice before the run has caught up loses lines": {"a\nb\n", ""},
+		"a later stage that dies over a MiB behind loses its lines":              {"a\n" + strings.Repeat("b", TailBytes) + "\n"},
 	} {
 		var kept memo
 		for _, page := range runs {
@@ -216,10 +232,10 @@ func TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll(t *testing.T) {
 	const count, eachRun = 20_000, 8000
 	var kept memo
 	for i := range count {
-		kept = fmt.Appendln(kept, i)
+		kept.lines = fmt.Appendln(kept.lines, i)
 	}
 	dealtWith := map[string]bool{}
-	for range 4 {
+	for range 7 { // Each drops half of what it has delivered.
 		r, w := connected(t, false)
 		var run sync.WaitGroup
 		run.Go(func() {
@@ -253,18 +269,62 @@ func TestAnInterruptedRunEndsItsLine(t *testing.T) {
 	}
 }
 
-func TestARunBeginsALineOfItsOwnAfterOneThatWasKilled(t *testing.T) {
+// A kill can come at any of a run's waits for its reader, so the pipe must then have only whole lines.
+func TestAPipeNeverHasALineInPart(t *testing.T) {
 	r, w := connected(t, false)
 	defer r.Close()
-	fmt.Fprint(w, "a") // A run that is killed while it holds its newline back leaves this.
-	ctx, interrupt := context.WithCancel(t.Context())
-	interrupt()
 	out, _ := To(w, new(memo))
-	_ = out.Deliver(ctx, []byte("a\n"), nil)
-	w.Close()
-	var glued error
-	if text, _ := io.ReadAll(r); string(text) == "aa\n" {
-		glued = errors.New("two lines have become one")
+	go func() {
+		defer w.Close()
+		for _, size := range []int{1, 3000, 5000, 40_000, 200_000} {
+			_ = out.Deliver(t.Context(), []byte(strings.Repeat(strings.Repeat("x", size)+"\n", 30)), func() error { return nil })
+		}
+	}()
+	all := make([]byte, 1<<20)
+	for n, err := r.Read(all); err == nil; n, err = r.Read(all) {
+		if all[n-1] != '\n' {
+			t.Fatalf("the pipe had %d bytes, which end within a line", n)
+		}
 	}
-	xfail.Known(t, "a killed run's line is joined to the next run's", glued)
+}
+
+func TestALineThatNoPipeHoldsIsEndedByTheNextRun(t *testing.T) {
+	r, w := connected(t, false)
+	defer w.Close()
+	var kept memo
+	out, _ := To(w, &kept)
+	go func() {
+		_, _ = r.Read([]byte{0})
+		r.Close()
+	}()
+	if out.Deliver(t.Context(), []byte(strings.Repeat("x", 3<<20)+"\n"), nil) == nil {
+		t.Fatal("the line was delivered")
+	}
+	if kept.unended != out.(*pipe).name && !out.(*pipe).makeRoom(3<<20) {
+		t.Fatal("the cut line has left no mark")
+	}
+	if got := runInto(t, &kept, true, "a\n"); got != "a\n" {
+		t.Errorf("another pipe got %q", got)
+	}
+
+	r, same := connected(t, false)
+	defer r.Close()
+	out, _ = To(same, &kept)
+	kept.unended = out.(*pipe).name
+	_, err := To(same, &kept)
+	same.Close()
+	if text, _ := io.ReadAll(r); string(text) != "\n" || kept.unended != "" {
+		t.Errorf("the same pipe got %q, with %v", text, err)
+	}
+}
+
+// Each run ends with its readers' death, while a later stage of their pipeline still holds the first line.
+func TestRunsThatCatchUpKeepTheLinesThatTheyRepeat(t *testing.T) {
+	var kept memo
+	for _, page := range []string{"a\nb\n", "", "c\n", ""} {
+		runInto(t, &kept, false, page, caughtUp)
+	}
+	if got := runInto(t, &kept, true, ""); got != "a\nb\nc\n" {
+		t.Errorf("the last run delivered %q", got)
+	}
 }

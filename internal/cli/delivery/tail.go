@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 )
 
 // TailBytes is how much of a pipe's output is delivered again after an interruption. It is more than a dozen stages of a
@@ -19,23 +18,52 @@ type Memo interface {
 	Save(lines []byte) error
 	// Append follows a Save of some lines. A crash may leave any start of what it adds.
 	Append(lines []byte) error
+	// SetUnended names a pipe that may have a line in part, or none. That need not outlast a reboot.
+	SetUnended(pipe string) error
+	Unended() string
 }
 
 // tail has the last lines that a pipe's reader has taken. It may still be at work on them, or have handed them on to
 // another that is. So before a cursor passes them, they are kept for the next run to deliver again.
+//
+// Lines that are being delivered again are in the same danger. But if all stayed, runs that are too short for them would
+// never get any further. So until a run has caught up, it drops those that lie in the first half of its output.
 type tail struct {
 	memo Memo
-	// lines are those that this run has put into the memo.
-	lines []byte
+	// lines begin with so many bytes that an earlier run has kept.
+	lines    []byte
+	repeated int
+	// If saved is true, the memo has the lines but for so many bytes at their start.
+	saved   bool
+	dropped int
 }
 
 func (t *tail) add(page []byte) error {
-	first := t.lines == nil
-	if t.lines = append(t.lines, page...); !first && len(t.lines) <= 2*TailBytes {
-		return t.memo.Append(page)
+	if t.lines = append(t.lines, page...); len(t.lines) > 2*TailBytes {
+		*t = tail{memo: t.memo, lines: bytes.Clone(lastLines(t.lines))}
 	}
-	t.lines = bytes.Clone(lastLines(t.lines))
-	return t.memo.Save(t.lines)
+	if drop := t.toDrop(len(t.lines)); !t.saved || drop != t.dropped {
+		return t.keepFrom(drop)
+	}
+	return t.memo.Append(page)
+}
+
+// toDrop returns how many bytes go once the reader has taken some. It may still be at work on the last line of those.
+func (t *tail) toDrop(taken int) int {
+	before := taken - len(lastLine(t.lines[:taken]))
+	return len(firstLines(t.lines[:min(before, t.repeated)], taken/2))
+}
+
+func (t *tail) keepFrom(drop int) error {
+	t.saved, t.dropped = true, drop
+	return t.memo.Save(t.lines[drop:])
+}
+
+func (t *tail) keepAll() error {
+	if t.repeated = 0; t.dropped == 0 {
+		return nil
+	}
+	return t.keepFrom(0)
 }
 
 // lastLines returns the fewest whole lines that have TailBytes. No cursor has passed a line that is cut short.
@@ -50,7 +78,11 @@ func Resume(out Outlet, memo Memo) (Outlet, error) {
 	if len(kept) == 0 {
 		return out, err
 	}
-	return &resumed{out, memo, lastLines(kept)}, err
+	kept = lastLines(kept)
+	if p, isPipe := out.(*pipe); isPipe {
+		p.tail.lines, p.tail.repeated = bytes.Clone(kept), len(kept)
+	}
+	return &resumed{out, memo, kept}, err
 }
 
 type resumed struct {
@@ -59,13 +91,10 @@ type resumed struct {
 	kept []byte
 }
 
-// repeatBytes is how much of the kept lines is delivered in one step.
-const repeatBytes = 32 << 10
-
 // Deliver drops the kept lines as it goes. Otherwise runs that are too short for all of them would never get any further.
 func (r *resumed) Deliver(ctx context.Context, page []byte, safe func() error) error {
 	for len(r.kept) > 0 {
-		some := firstLines(r.kept, repeatBytes)
+		some := firstLines(r.kept, pieceBytes)
 		r.kept = r.kept[len(some):]
 		if err := cmp.Or(r.repeat(ctx, some), ctx.Err()); err != nil {
 			return err
@@ -82,6 +111,5 @@ func (r *resumed) repeat(ctx context.Context, lines []byte) error {
 	if err := p.give(ctx, lines); err != nil {
 		return err
 	}
-	p.tail.lines = slices.Concat(lastLine(lines), r.kept) // The reader may still be at work on that line.
-	return r.memo.Save(p.tail.lines)
+	return p.tail.keepFrom(p.tail.toDrop(p.tail.repeated - len(r.kept)))
 }

@@ -45,5 +45,22 @@ The test of the operator's tools found these.
 | They were repeated behind a cursor that somebody else had moved, or in another form. | `FILE.last-of` names their cursors and their form, at two more syncs a page. | `TestKeptLinesCountOnlyWithTheirCursorAndForm`, which is of a new type, and was not run on the old code |
 | An interrupted run kept its last newline back, and the next went on in that line. | The line is ended, and lines are written in pieces that a pipe takes whole. One of over 4 KiB can still be cut in a full pipe, and comes again. | `TestAnInterruptedRunEndsItsLine`, which failed without it |
 
-A run that is killed still leaves its line unended. A mark beside the cursor could have the next run end it, and was not tried.
-`TestARunBeginsALineOfItsOwnAfterOneThatWasKilled` is expected to fail.
+## Killed runs, and readers that die twice
+
+| Fault | Fix | Test |
+|---|---|---|
+| A killed run left its line unended, and the next went on in it. | The whole last line is held back, which shows as much as its newline did. Lines are written only into an empty pipe, which is enlarged for a long one. For a line that no pipe holds, `FILE.unended` has the next run into the same pipe begin with a newline. | `TestAPipeNeverHasALineInPart` and `TestALineThatNoPipeHoldsIsEndedByTheNextRun`, which replace an expected failure |
+| A longer pipeline that died twice lost the repeated lines. | A run that catches up drops none of them. One that is behind drops only those in the first half of its output. | `TestRunsThatCatchUpKeepTheLinesThatTheyRepeat` |
+
+So every interrupted run of a quiet feed now repeats the last MiB, and not only the first. Runs that are too short for the kept
+lines take twice as many to get through them.
+
+## What has no fix
+
+`watch | slow` and `watch | cat | slow` read alike, and whether a reader dies once `watch` has ended cannot be seen at all. If
+a line is repeated in the one history, it is repeated in the other. So short runs either print each line twice, which is half
+the pace, or lose what a dying pipeline held. And runs that never catch up must drop lines in the end, or stall for good.
+
+A trial dropped the kept lines if the reader outlived the signal by 0.3 s. Runs of three seconds then got through 20,000
+changes in six runs, where they need eleven. But a supervisor that stopped `watch` first, and then the rest of its pipeline, lost
+50 changes, where it had lost none. The trial was dropped.

@@ -307,13 +307,13 @@ func TestALineThatNoPipeHoldsIsEndedByTheNextRun(t *testing.T) {
 		t.Errorf("another pipe got %q", got)
 	}
 
-	r, same := connected(t, false)
-	defer r.Close()
+	reader, same := connected(t, false)
+	defer reader.Close()
 	out, _ = To(same, &kept)
 	kept.unended = out.(*pipe).name
 	_, err := To(same, &kept)
 	same.Close()
-	if text, _ := io.ReadAll(r); string(text) != "\n" || kept.unended != "" {
+	if text, _ := io.ReadAll(reader); string(text) != "\n" || kept.unended != "" {
 		t.Errorf("the same pipe got %q, with %v", text, err)
 	}
 }

@@ -50,8 +50,11 @@ func (t *tail) add(page []byte) error {
 
 // toDrop returns how many bytes go once the reader has taken some. It may still be at work on the last line of those.
 func (t *tail) toDrop(taken int) int {
-	before := taken - len(lastLine(t.lines[:taken]))
-	return len(firstLines(t.lines[:min(before, t.repeated)], taken/2))
+	repeats := t.lines[:min(taken, t.repeated)]
+	if len(repeats) == 0 {
+		return 0
+	}
+	return len(firstLines(repeats[:len(repeats)-len(lastLine(repeats))], taken/2))
 }
 
 func (t *tail) keepFrom(drop int) error {

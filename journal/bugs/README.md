@@ -501,3 +501,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A failed condition lacked its item at a split or a failover](bug-failed-condition-lacks-its-item.md)
 - [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
 - [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)
+- [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)

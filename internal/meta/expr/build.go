@@ -106,13 +106,20 @@ func undoAbsentAsNull(c *api.Condition) {
 	}
 	bare := slices.Clone(c.Operands)
 	for i, o := range bare {
-		if o.GetOp() == api.Operand_OR_ELSE && len(o.Operands) == 2 && o.Operands[1].EqualVT(Value(record.Null())) {
-			bare[i] = o.Operands[0]
-		}
+		bare[i] = withoutNull(o)
 	}
 	if AbsentAsNull(Test(c.Op, slices.Clone(bare)...)).EqualVT(c) {
 		c.Operands = bare
 	}
+}
+
+// withoutNull returns the path within an operand that AbsentAsNull may have made, and any other operand as it is.
+func withoutNull(o *api.Operand) *api.Operand {
+	if o.GetOp() == api.Operand_OR_ELSE && len(o.Operands) == 2 && o.Operands[0].GetOp() == api.Operand_PATH &&
+		o.EqualVT(Call(api.Operand_OR_ELSE, o.Operands[0], Value(record.Null()))) {
+		return o.Operands[0]
+	}
+	return o
 }
 
 // Add adds to a number, or to a set.

@@ -47,6 +47,7 @@ func CheckActions(actions []*api.Action) error {
 }
 
 // Nodes returns about how many messages a condition and some actions are made of, which is what they take in memory.
+// Like the limits, it leaves out what AbsentAsNull adds, or that step would make a valid condition too large.
 func Nodes(c *api.Condition, actions []*api.Action) (nodes int) {
 	if c != nil {
 		nodes = 1 + operandNodes(c.Operands...)
@@ -62,6 +63,7 @@ func Nodes(c *api.Condition, actions []*api.Action) (nodes int) {
 
 func operandNodes(operands ...*api.Operand) (nodes int) {
 	for _, o := range operands {
+		o = withoutNull(o)
 		nodes += 1 + pathNodes(o.GetPath()) + operandNodes(o.GetOperands()...)
 	}
 	return nodes
@@ -114,7 +116,7 @@ func (k *checker) condition(c *api.Condition, depth int) error {
 		}
 	}
 	for _, o := range c.Operands {
-		if err := k.operand(o, depth+1); err != nil {
+		if err := k.operand(withoutNull(o), depth+1); err != nil {
 			return err
 		}
 	}

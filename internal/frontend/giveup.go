@@ -77,7 +77,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	}
 	var heard map[api.NodeID]catalog.Heard
 	var damaged []api.ReplicaID
-	err = a.watchSilence(ctx, b.Host, lost, func() (err error) {
+	err = a.watchSilence(ctx, b.Host, lost, func(context.Context) (err error) {
 		if err := a.checkNotRevoked(ctx, b.Host); err != nil {
 			return err
 		}
@@ -92,7 +92,12 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if refusal := a.checkUnheard(b, lost); refusal != nil {
 		return nil, api.Errorf(api.Error_INVALID, "nothing was done, since %s, so it is not lost", refusal.Message)
 	}
+	// This begins before the order, which takes seconds while the catalog is down.
+	endFollowUp := a.followUps.start(quota.FromContext(ctx), func(ctx context.Context) { a.followUp(ctx, b, view, lost) })
 	told, recorded, err := a.order(ctx, view, lost)
+	if err != nil || recorded != nil {
+		endFollowUp()
+	}
 	if err != nil {
 		return nil, err
 	}

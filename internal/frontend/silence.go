@@ -49,11 +49,11 @@ func (p *probing) check(sends bool) error {
 //
 // It also fails if this node is paused, since the others may have returned and taken writes unseen. To begin the
 // watch again would lose those writes, of which the operator knew nothing when accepting a loss.
-func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost, lastChecks func() error) error {
+func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost, lastChecks func(context.Context) error) error {
 	view, watch := host.View(), cmp.Or(s.GiveUpWatch, api.GiveUpWatch)
 	nodes := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return !slices.Contains(lost.Nodes, n.Id) })
 	if len(nodes) == 0 {
-		return lastChecks()
+		return lastChecks(ctx)
 	}
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < watch {
 		return api.Errorf(api.Error_INVALID, "%s for %v; allow the call %v",
@@ -69,7 +69,7 @@ func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost, l
 
 // keepWatch probes for some time, and then until lastChecks has returned. It fails if a probe does, or if they have a gap.
 func keepWatch(ctx context.Context, clock func() time.Duration, watch time.Duration,
-	lastChecks func() error, probe func(context.Context) error,
+	lastChecks, probe func(context.Context) error,
 ) error {
 	var probes sync.WaitGroup
 	ctx, refuse := context.WithCancelCause(ctx)
@@ -88,7 +88,7 @@ func keepWatch(ctx context.Context, clock func() time.Duration, watch time.Durat
 	select {
 	case <-ctx.Done():
 	case <-time.After(watch):
-		refuseIf(lastChecks())
+		refuseIf(lastChecks(ctx))
 	}
 	err := context.Cause(ctx)
 	refuse(nil)

@@ -26,7 +26,7 @@ func TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch(t *testing.T) {
 					}
 					return time.Since(began) + stall
 				}
-				lastChecks := func() error { time.Sleep(checks); return nil }
+				lastChecks := func(context.Context) error { time.Sleep(checks); return nil }
 				err := keepWatch(t.Context(), clock, watch, lastChecks, func(context.Context) error { return nil })
 				if (err != nil) != refused || refused && !strings.Contains(err.Error(), "stalled") {
 					t.Fatalf("a stall of %v after %v gives %v", stall, at, err)
@@ -54,7 +54,7 @@ func TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes(t *testing.T) {
 			}
 			return nil
 		}
-		if keepWatch(t.Context(), clock, 3*time.Second, func() error { return nil }, probe) == nil {
+		if keepWatch(t.Context(), clock, 3*time.Second, func(context.Context) error { return nil }, probe) == nil {
 			broken = errors.New("the watch passes")
 		}
 	})

@@ -15,8 +15,15 @@ import (
 )
 
 // The catalog's last replica was down while the table was split. Were it to go on from what it knows, the children would be deleted.
-func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
-	l := newLab(t, 5, 100, "--away-after=1h") // The survivor must stay a member of the catalog while it is down.
+func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) { giveUpAfterASplit(t, false) }
+
+// The node that takes the give-up was down for so long that it has lost its place in the catalog, and does not know it.
+func TestAGiveUpReachesAMemberOfTheCatalogThatItsNodeDidNotKnow(t *testing.T) {
+	giveUpAfterASplit(t, true)
+}
+
+func giveUpAfterASplit(t *testing.T, awaitReplacement bool) {
+	l := newLab(t, 5, 100, "--away-after=4s")
 	status := l.awaitStatus(settled)
 	var catalog []int
 	for _, m := range status.Shards[0].Shard.Members {
@@ -27,11 +34,15 @@ func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
 	time.Sleep(time.Second) // Every replica has every write.
 
 	l.Kill(survivor)
+	isSurvivor := func(m *api.Member) bool { return l.numberOf(status, m.Node) == survivor }
 	must(t, l.table.Reshard(t.Context(), 12))
 	eventually(t, func() error {
 		whole, err := l.client.Catalog(t.Context())
 		if err == nil && len(whole.Tables[0].Ranges) != 12 {
 			return errors.New("the table has not been split")
+		}
+		if err == nil && awaitReplacement && slices.ContainsFunc(whole.Shards[0].Members, isSurvivor) {
+			return errors.New("the survivor is still a member of the catalog")
 		}
 		return err
 	})
@@ -44,10 +55,14 @@ func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
 	}
 	l.restart(others...)
 	l.awaitStatus(func(status *api.StatusReply) error {
-		if !status.CatalogUp {
-			return errors.New("the catalog is down")
+		if status.CatalogUp {
+			return nil
 		}
-		return nil
+		// The order rightly lapses if a busy machine stalls the node that watches.
+		if log, _ := os.ReadFile(l.Nodes()[survivor].Log); strings.Contains(string(log), "the node that you asked stalled") {
+			_, _ = l.giveUp(survivor, lost...) // A refusal leaves the catalog down.
+		}
+		return errors.New("the catalog is down")
 	})
 	if lost := l.writeOffLosses(); lost > 0 {
 		t.Errorf("%d records were lost", lost)

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -112,14 +111,14 @@ func TestAnOldBackupThatGaveUpTheRestKeepsItsOwnChanges(t *testing.T) {
 	}
 }
 
-// The snapshots look like a power cut beside a machine that was drained and scrapped, for which nobody may wait.
+// The snapshots look like a power cut beside a machine that was drained and scrapped. Only the operator knows which it is.
 func TestSnapshotsWaitForANodeThatWasUndrainedSince(t *testing.T) {
 	t.Parallel()
 	w, id := worldWithOneShard(t, 4)
 	silent := w.machines[3]
 	others := w.othersThan(silent)
 	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: silent.String()}})
-	w.await("the drain", func() bool { return w.isDrained(silent.disk.node) })
+	w.await("the drain", func() bool { return !w.holds(silent) })
 	w.rest()
 	snapshots := w.copyDisks(others)
 	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: silent.String()}})
@@ -134,9 +133,38 @@ func TestSnapshotsWaitForANodeThatWasUndrainedSince(t *testing.T) {
 	w.switchOff(snapshots)
 	w.putBack(snapshots)
 	w.bootAll(snapshots)
-	var lost error
-	if w.sleep(10 * time.Second); w.err != nil && strings.Contains(w.err.Error(), "has lost commands that a disk still has") {
-		lost, w.err = w.err, nil
+	if w.sleep(10 * time.Second); w.leadsAndAnswers(id, others...) {
+		w.fail("the snapshots serve without the undrained node")
 	}
-	xfail.Known(t, "snapshots do not wait for a node that was undrained since", lost)
+	silent.held--
+	silent.boot()
+	w.settle("once the undrained node is back")
+}
+
+func TestAPowerCutWaitsForADrainedNodeOnlyUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 4)
+	scrapped := w.machines[3]
+	others := w.othersThan(scrapped)
+	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: scrapped.String()}})
+	w.await("the drain", func() bool { return !w.holds(scrapped) })
+	w.rest()
+	switchOff(scrapped)
+	servesAfterAPowerCut := func() bool {
+		for _, m := range others {
+			m.crash(true)
+		}
+		for _, m := range others {
+			m.boot()
+		}
+		w.sleep(10 * time.Second)
+		return w.leadsAndAnswers(id, others...)
+	}
+	if servesAfterAPowerCut() {
+		w.fail("the shard serves without a node that could have been undrained")
+	}
+	w.giveUp(scrapped)
+	if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, others...) || !servesAfterAPowerCut() {
+		w.fail("one give-up has not ended the wait for good")
+	}
 }

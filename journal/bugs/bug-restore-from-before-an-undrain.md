@@ -22,3 +22,4 @@ bug is `canvass-skips-the-drained`.
 **Changed tests.** `TestADrainedMachineOfALostHistoryReturnsHarmlessly` demanded service without that node, and now gives it up
 first. `TestACanvassAwaitsAnEmptyNodeThatIsInUse` and the simulated operator's `isAwaited` follow the new rule. So random restores
 now also keep a drained node that knows better silent, which they used to spare.
+`TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` staged its loss by this very bug. It now gives that node up, and demands the same.

@@ -481,7 +481,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Duplicates were never listed between distant nodes](bug-duplicates-between-distant-nodes.md)
 - [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
 - [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
-- [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
+- [A feed by gRPC stops at a transaction of over 4 MiB](bug-grpc-feed-at-a-large-transaction.md)
 - [A dropped voter that rebooted waited for a learner](bug-dropped-voter-waits-for-a-learner.md)
 - [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
@@ -499,3 +499,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)
 - [SIGHUP ended a node without a word](bug-hang-up.md)
 - [Right ids were refused after a restart, if half of the clocks were slow](bug-peers-vote-has-no-dispute.md)
+- [A walk missed a row that had moved, even with the token of that write](bug-walk-misses-a-row-with-its-token.md)
+- [A failed condition lacked its item at a split or a failover](bug-failed-condition-lacks-its-item.md)
+- [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
+- [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)

@@ -12,8 +12,7 @@
  * That may happen only if every node that had heard of the change runs on a snapshot, so that no disk has it any more.
  *
  * -DNO_SILENT_COPIES must fail. So must -DNO_AWAITING_ALL, the rule of version 0.1.0, which did without a few nodes
- * that were no members. And so must -DNO_AWAITING_DRAINED, which does without a node that is drained at the start,
- * though the change may undrain it.
+ * that were no members.
  *
  * With -DRETIRED the last node is given up and drained at the start, and is not awaited. For it, to have heard of the
  * change means to hold writes that followed. -DNO_STAYING_EMPTY lets it return and take some, and must fail.
@@ -55,7 +54,7 @@ init {
 
 #ifdef NO_AWAITING_ALL
   size(ALL & ~answers) <= 1 && (MEMBERS & ~answers) == 0;
-#elif defined(RETIRED) || defined(NO_AWAITING_DRAINED)
+#elif defined(RETIRED)
   (answers & ALL >> 1) == ALL >> 1;
 #else
   answers == ALL;

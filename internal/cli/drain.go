@@ -18,10 +18,7 @@ func drainCommand() *cobra.Command {
 		Short: "Move all replicas off a node, so that it can be switched off",
 		Long: `Marks a node as draining, and shows progress until it has no replicas. The moves
 belong to the cluster, and go on after Ctrl-C. They need other nodes to go to: in
-a cluster of three, add a fourth first.
-
-A drain can be undone, so the cluster still waits for the node after a power cut.
-Once it is off for good, end that with give-up, which then risks nothing.`,
+a cluster of three, add a fourth first.`,
 		Example: "  ledgerline drain n4\n  ledgerline drain n4 --undo",
 		Args:    argsFrom(1, 1),
 	}
@@ -46,7 +43,6 @@ Once it is off for good, end that with give-up, which then risks nothing.`,
 		}
 		status, _ := r.Status(ctx, &api.StatusRequest{})
 		fmt.Fprint(r.notes, lastCopiesOn(status, node))
-		fmt.Fprintf(r.notes, "Once node %s is off for good, run `ledgerline give-up %[1]s --accept-data-loss`, so that no power cut waits for it.\n", node)
 		return r.show(struct{}{}, func() { r.say("Node %s has no replicas, and can be switched off.", node) })
 	})
 }

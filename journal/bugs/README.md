@@ -440,7 +440,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
 - [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
 - [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
-- [Disks from before an undrain went on without that node's writes](bug-restore-from-before-an-undrain.md)
+- [Disks from before an undrain go on without that node's writes (open)](bug-restore-from-before-an-undrain.md)
 - [A give-up of most of the catalog had to be repeated](bug-give-up-reaches-no-member.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)

@@ -1,25 +1,19 @@
-# Disks from before an undrain went on without that node's writes
+# Disks from before an undrain go on without that node's writes (open)
 
 **Who found it.** A reading of the canvass.
 
-**How it showed.** In the simulation a node was drained, the others' disks were copied, and it was undrained and took a write.
-The copies were started while it was off. They served at once, without the write.
+**How it shows.** A node is drained, the others' disks are copied, and it is undrained and takes a write. The copies are started
+while it is off. They serve at once, without the write.
 
-**Cause.** The canvass did not await a node that its view had as drained and empty, although a drain can be undone.
+**Cause.** The canvass does not await a node that its view has as drained and empty.
 
-**Fix.** It awaits that node until it is given up too. Such a store [stays empty for good](bug-given-up-empty-node-is-awaited.md).
+**The attempt,** in commit `386443a3`, awaited that node until it was given up too. It saved the write, and passed 60 schedules and
+60 random restores. Two tests that demand service without such a node had to be changed.
 
-**Other designs.** To refuse the undrain of an empty node only moves the loss: the machine joins as a new store, of which old
-disks know nothing. To stop waiting once the drained node is off would miss backups that are made during its maintenance.
+**Why it was undone.** The released way to remove a machine is to drain it and switch it off. Every cluster that had done so would
+have stopped at its next power cut, until an operator came. And the loss would have stayed. If a new node takes the undrained one's
+part, the old disks have the same bytes and hear the same, and now list nobody who has the write. So no wait helps there.
 
-**Cost.** To remove a machine takes a `give-up` after the drain, as it already did with certificates. Whoever leaves that out
-finds the cluster waiting after the next power cut. `drain` and `status` say so beforehand, and one give-up ends it.
+**To refuse the undrain** of an empty node leads to that very history, since the machine then joins as a new store.
 
-**Tests.** `TestSnapshotsWaitForANodeThatWasUndrainedSince` was an expected failure.
-`TestAPowerCutWaitsForADrainedNodeOnlyUntilItIsGivenUp` is new. `dark.pml` breaks under `-DNO_AWAITING_DRAINED`, and the planted
-bug is `canvass-skips-the-drained`.
-
-**Changed tests.** `TestADrainedMachineOfALostHistoryReturnsHarmlessly` demanded service without that node, and now gives it up
-first. `TestACanvassAwaitsAnEmptyNodeThatIsInUse` and the simulated operator's `isAwaited` follow the new rule. So random restores
-now also keep a drained node that knows better silent, which they used to spare.
-`TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` staged its loss by this very bug. It now gives that node up, and demands the same.
+**Test.** `TestSnapshotsWaitForANodeThatCameIntoUseSince` plays both histories from the same snapshots, and both are expected to fail.

@@ -59,16 +59,6 @@ func (l *lab) drain(name string) {
 	l.awaitStatus(holds(name, 0, 0))
 }
 
-func (l *lab) savedView(node int) *api.Delta {
-	l.t.Helper()
-	const checksum = 8
-	data, err := os.ReadFile(filepath.Join(l.Nodes()[node].Dir, "view"))
-	must(l.t, err)
-	saved := &api.Delta{}
-	must(l.t, saved.UnmarshalVTUnsafe(data[:len(data)-checksum]))
-	return saved
-}
-
 func (l *lab) undrain(name string) {
 	l.t.Helper()
 	l.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: name}})
@@ -209,24 +199,8 @@ func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	l := newLab(t, 4, 100)
 	l.drain("n4")
 	before := l.acknowledged()
-	l.Kill(d) // So n3 last sees it in use, but still empty.
-	l.awaitStatus(func(status *api.StatusReply) error {
-		if slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Up && n.Node.Name == "n4" }) {
-			return errors.New("n4 is up")
-		}
-		return nil
-	})
-	l.undrain("n4")
-	undrained, err := l.client.Catalog(t.Context())
-	must(t, err)
-	eventually(t, func() error {
-		if l.savedView(c).Version < undrained.Version {
-			return errors.New("n3 has not saved the undrain")
-		}
-		return nil
-	})
 	l.Terminate(c)
-	l.restart(d)
+	l.undrain("n4")
 	l.drain("n3")
 	l.Kill(b) // So n4 has every write that follows.
 	l.write(60)
@@ -240,10 +214,11 @@ func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	}
 
 	l.restart(c)
-	l.mustGiveUp(c, "n1", "n2", "n4")
+	l.mustGiveUp(c, "n1", "n2")
 	lost := l.lose(before)
 	l.restart(a, b, d)
 	l.awaitStatus(healthy)
+	l.undrain("n4")
 	l.drain("n1") // So n4 gets a replica of every shard.
 	l.awaitStatus(healthyWithNote("Node n4 has shelved", "ledgerline extract"))
 	l.Terminate(d)

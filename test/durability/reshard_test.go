@@ -81,7 +81,11 @@ func TestAChildWhoseParentsAreGoneWaitsForTheLaterDisks(t *testing.T) {
 	l.awaitStatus(settled)
 	// Until the fourth has saved a catalog without the parents, the cluster would merely finish the split again.
 	eventually(t, func() error {
-		saved := l.savedView(3)
+		const checksum = 8
+		data, err := os.ReadFile(filepath.Join(l.Nodes()[3].Dir, "view"))
+		must(t, err)
+		saved := &api.Delta{}
+		must(t, saved.UnmarshalVTUnsafe(data[:len(data)-checksum]))
 		if base := slices.DeleteFunc(saved.Shards, func(s *api.Shard) bool { return s.Kind != api.Shard_BASE }); len(base) != 12 || len(saved.Tables[0].Ranges) != 12 {
 			return errors.New("the fourth node's saved catalog still has the parents")
 		}

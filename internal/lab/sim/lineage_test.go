@@ -293,7 +293,7 @@ func TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake(t *testi
 	xfail.Known(t, "a cluster goes on from snapshots that were started by mistake", shelved)
 }
 
-// The operator gives up a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.
+// Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.
 func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -311,7 +311,6 @@ func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
 		w.bootAll(backups)
 		load.startClients()
 		w.sleep(8 * time.Second)
-		w.giveUp(m)
 		w.serves("without it")
 		others := w.processes()
 		m.boot()

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,21 +112,34 @@ func TestAnOldBackupThatGaveUpTheRestKeepsItsOwnChanges(t *testing.T) {
 	}
 }
 
-// The snapshots look like a power cut beside a machine that was drained and scrapped. Only the operator knows which it is.
-func TestSnapshotsWaitForANodeThatWasUndrainedSince(t *testing.T) {
+// The snapshots look like a power cut beside a machine that was drained and scrapped, for which nobody may wait.
+// Nor would that wait save the write of a new node, of which they know nothing.
+func TestSnapshotsWaitForANodeThatCameIntoUseSince(t *testing.T) {
 	t.Parallel()
+	xfail.Known(t, "snapshots do not wait for a node that was undrained since", lossBesideASilentNode(t, false))
+	xfail.Known(t, "snapshots do not wait for a node that has joined since", lossBesideASilentNode(t, true))
+}
+
+func lossBesideASilentNode(t *testing.T, isNew bool) (lost error) {
 	w, id := worldWithOneShard(t, 4)
 	silent := w.machines[3]
 	others := w.othersThan(silent)
 	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: silent.String()}})
-	w.await("the drain", func() bool { return !w.holds(silent) })
+	w.await("the drain", func() bool { return w.isDrained(silent.disk.node) })
 	w.rest()
 	snapshots := w.copyDisks(others)
-	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: silent.String()}})
+	if isNew {
+		switchOff(silent)
+		silent = w.newMachine()
+		silent.boot()
+		w.await("the newcomer to join", func() bool { return silent.process != nil })
+	} else {
+		w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: silent.String()}})
+	}
 	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: others[0].String()}})
 	w.await("its replicas", func() bool { return !w.holds(others[0]) })
 	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil || !slices.Contains(w.holders(id), silent) {
-		t.Fatalf("the undrained node has taken no write: %v", err)
+		t.Fatalf("the silent node has taken no write: %v", err)
 	}
 	w.sleep(2 * time.Second)
 
@@ -133,38 +147,8 @@ func TestSnapshotsWaitForANodeThatWasUndrainedSince(t *testing.T) {
 	w.switchOff(snapshots)
 	w.putBack(snapshots)
 	w.bootAll(snapshots)
-	if w.sleep(10 * time.Second); w.leadsAndAnswers(id, others...) {
-		w.fail("the snapshots serve without the undrained node")
+	if w.sleep(10 * time.Second); w.err != nil && strings.Contains(w.err.Error(), "has lost commands that a disk still has") {
+		lost, w.err = w.err, nil
 	}
-	silent.held--
-	silent.boot()
-	w.settle("once the undrained node is back")
-}
-
-func TestAPowerCutWaitsForADrainedNodeOnlyUntilItIsGivenUp(t *testing.T) {
-	t.Parallel()
-	w, id := worldWithOneShard(t, 4)
-	scrapped := w.machines[3]
-	others := w.othersThan(scrapped)
-	w.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: scrapped.String()}})
-	w.await("the drain", func() bool { return !w.holds(scrapped) })
-	w.rest()
-	switchOff(scrapped)
-	servesAfterAPowerCut := func() bool {
-		for _, m := range others {
-			m.crash(true)
-		}
-		for _, m := range others {
-			m.boot()
-		}
-		w.sleep(10 * time.Second)
-		return w.leadsAndAnswers(id, others...)
-	}
-	if servesAfterAPowerCut() {
-		w.fail("the shard serves without a node that could have been undrained")
-	}
-	w.giveUp(scrapped)
-	if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, others...) || !servesAfterAPowerCut() {
-		w.fail("one give-up has not ended the wait for good")
-	}
+	return lost
 }

@@ -29,17 +29,12 @@ func mayRetire(view *topology.View, n *api.Node) bool {
 }
 
 func retiredNotes(view *topology.View, status *api.StatusReply) []string {
-	var running, awaited []string
+	var running []string
 	for _, n := range status.Nodes {
 		if n.Up && isRetired(view, n.Node) {
 			running = append(running, n.Node.Name)
 		}
-		if !n.Up && !n.Node.GivenUp && view.Drained(n.Node.Id) {
-			awaited = append(awaited, n.Node.Name)
-		}
 	}
-	all := note(nil, "Drained and off, but still awaited after a power cut: %s. "+
-		"If a machine is gone for good, `ledgerline give-up` ends that, and risks nothing.", "node", awaited)
-	return note(all, "Given up and drained, and so without replicas for good: %s. "+
+	return note(nil, "Given up and drained, and so without replicas for good: %s. "+
 		"To use the machine again, start its node on an empty directory.", "node", running)
 }

@@ -71,12 +71,9 @@ func TestACopyAnswersNoCanvass(t *testing.T) {
 
 // By an old view a node may have no replica, although it has been given some since.
 func TestACanvassAwaitsAnEmptyNodeThatIsInUse(t *testing.T) {
-	nodes := []*api.Node{
-		{Id: 1, State: api.Node_ACTIVE}, {Id: 2, State: api.Node_AWAY}, {Id: 3, State: api.Node_DRAINING},
-		{Id: 4, State: api.Node_DRAINING, GivenUp: true},
-	}
+	nodes := []*api.Node{{Id: 1, State: api.Node_ACTIVE}, {Id: 2, State: api.Node_AWAY}, {Id: 3, State: api.Node_DRAINING}}
 	node := &viewer{view: new(topology.View).Apply(&api.Delta{Version: 1, Nodes: nodes})}
-	if awaited := New(node, Config{Node: nodes[0]}).(*agent).awaited(); !slices.Equal(awaited, []api.NodeID{1, 2, 3}) {
+	if awaited := New(node, Config{Node: nodes[0]}).(*agent).awaited(); !slices.Equal(awaited, []api.NodeID{1, 2}) {
 		t.Errorf("it awaits the nodes %v", awaited)
 	}
 }

@@ -57,7 +57,7 @@ func (s *Server) ownRevocations() *api.RevocationLists {
 	if !inDoubt && !s.toldAll.Load() {
 		inDoubt = s.keysUnconfirmed(b) || !hearsOfRevocations(b.Host.View(), s.Transport.Identity().Node.Id)
 	}
-	return &api.RevocationLists{InDoubt: inDoubt, Pem: s.Certs.Lists(), DerivationHash: s.derivationHash()}
+	return &api.RevocationLists{InDoubt: inDoubt, Pem: s.Certs.Lists(), DerivationHash: s.derivationHash(), RevivedKeys: s.revivedKeys()}
 }
 
 // hearsOfRevocations reports whether no revocation succeeds without a node. One that is drained may have been off.

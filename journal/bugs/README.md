@@ -473,7 +473,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
-- [A restore revived a key that a program had revoked (open)](bug-restore-revives-a-programs-revocation.md)
+- [A restore revived a key that a program had revoked (a remainder is open)](bug-restore-revives-a-programs-revocation.md)
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)

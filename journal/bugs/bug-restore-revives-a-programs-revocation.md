@@ -1,4 +1,4 @@
-# A restore revived a key that a program had revoked (open)
+# A restore revived a key that a program had revoked (a remainder is open)
 
 **Who found it.** The test of rights and bad input.
 
@@ -11,4 +11,8 @@ the operator's tools then ran it under a key that may not see the others, which 
 after a restore of an older backup, so absence never proves a revocation. Without that, the restored disks and the operator's
 directory are just what they would be had nothing been revoked. The only safe rule would end every key at every restore or move.
 
-**Test.** `TestRevocationsOutlastARestoreOfAllDirectories` has an expected failure.
+**Fix.** The node that is asked to revoke a key has its machine note that key outside the node's directory, once the key is gone.
+Before an operator's check ends a restored cluster's doubt, the node asks the others for such keys, and revokes them again. Only a
+key that an admin asked to revoke is ever noted. If that machine is lost too, nothing that is left shows the revocation.
+
+**Test.** `TestRevocationsOutlastARestoreOfAllDirectories`, which had an expected failure.

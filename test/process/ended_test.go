@@ -3,7 +3,6 @@ package process
 import (
 	"bytes"
 	"encoding/pem"
-	"errors"
 	"io/fs"
 	"net/http"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (s *secured) codeOfKey(node int, key string) int {
@@ -71,11 +69,9 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 		eventually(t, "the good key to work", func() bool { return s.codeOfKey(i, good) == http.StatusOK })
 	}
 	staysRevoked()
-	var revived error
 	if s.codeOfKey(0, lent) != http.StatusUnauthorized {
-		revived = errors.New("it is not denied")
+		t.Error("the key that a program revoked is not denied")
 	}
-	xfail.Known(t, "a restore revives a key that a program revoked", revived)
 }
 
 func TestARestoredClusterWithAProblemLetsItsKeysInAgain(t *testing.T) {

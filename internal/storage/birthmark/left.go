@@ -24,8 +24,27 @@ const (
 	maxLeftNotes = 1024
 )
 
-// leftDir returns where the machine keeps its notes, or "".
-func leftDir() string {
+func leftDir() string { return MachineNotes("left").dir() }
+
+// MachineNotes are the latest names of one kind, which a machine keeps outside its nodes' directories.
+type MachineNotes string
+
+// Add keeps a name durably.
+func (kind MachineNotes) Add(name string) error {
+	if kind.dir() == "" {
+		return errors.New("neither XDG_STATE_HOME nor HOME is set")
+	}
+	return noteLeft(kind.dir(), name)
+}
+
+// Has reports whether a name is kept.
+func (kind MachineNotes) Has(name string) bool {
+	_, err := os.Stat(filepath.Join(kind.dir(), name))
+	return kind.dir() != "" && err == nil
+}
+
+// dir returns where the machine keeps them, or "".
+func (kind MachineNotes) dir() string {
 	state := os.Getenv("XDG_STATE_HOME")
 	if home, err := os.UserHomeDir(); err == nil {
 		state = cmp.Or(state, filepath.Join(home, ".local", "state"))
@@ -33,7 +52,7 @@ func leftDir() string {
 	if state == "" {
 		return ""
 	}
-	return filepath.Join(state, "ledgerline-left")
+	return filepath.Join(state, "ledgerline-"+string(kind))
 }
 
 func leftName(id identity) string {

@@ -1705,8 +1705,10 @@ type RevocationLists struct {
 	InDoubt bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// A node gives the SHA-256 of its derivation key.
 	DerivationHash []byte `protobuf:"bytes,4,opt,name=derivation_hash,json=derivationHash,proto3" json:"derivation_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A node in doubt gives the ids of the API keys that it has, though its machine has noted their revocation.
+	RevivedKeys   []uint32 `protobuf:"varint,5,rep,packed,name=revived_keys,json=revivedKeys,proto3" json:"revived_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationLists) Reset() {
@@ -1763,6 +1765,13 @@ func (x *RevocationLists) GetInDoubt() bool {
 func (x *RevocationLists) GetDerivationHash() []byte {
 	if x != nil {
 		return x.DerivationHash
+	}
+	return nil
+}
+
+func (x *RevocationLists) GetRevivedKeys() []uint32 {
+	if x != nil {
+		return x.RevivedKeys
 	}
 	return nil
 }
@@ -3095,12 +3104,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
-	"\vUNINDEXABLE\x10\x03\"\x83\x01\n" +
+	"\vUNINDEXABLE\x10\x03\"\xa6\x01\n" +
 	"\x0fRevocationLists\x12\x10\n" +
 	"\x03pem\x18\x01 \x01(\fR\x03pem\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x19\n" +
 	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\x12'\n" +
-	"\x0fderivation_hash\x18\x04 \x01(\fR\x0ederivationHash\"\x12\n" +
+	"\x0fderivation_hash\x18\x04 \x01(\fR\x0ederivationHash\x12!\n" +
+	"\frevived_keys\x18\x05 \x03(\rR\vrevivedKeys\"\x12\n" +
 	"\x10NewSecretRequest\"<\n" +
 	"\x0eNewSecretReply\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x12\n" +

@@ -59,7 +59,7 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
 	} else if n.birthmark.Blind() {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
-			"if it keeps times of writing, the directory counts as a copy after each reboot")
+			"the directory therefore counts as a copy after each reboot")
 	}
 	if rewritten {
 		return birthmark.ForgetWatermarks(dir)
@@ -81,14 +81,11 @@ func (n *node) noteOriginal() {
 // keepWatermark keeps the log from confirming a write that a restore in place could take back unnoticed.
 // Where the segment cannot be given a watermark, only a new birthmark at every sync ensures that.
 func (n *node) keepWatermark(logs *raftlog.Store) {
-	if n.birthmark.Blind() {
-		return // One birthmark is like another there.
-	}
 	var marked uint32
 	var failure error
 	logs.OnSync(func(durable uint64) {
 		segment := raftlog.SegmentOf(durable)
-		if segment == marked {
+		if segment == marked || n.birthmark.Blind() { // One blind birthmark is like another.
 			return
 		}
 		warned := failure != nil

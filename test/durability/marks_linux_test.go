@@ -1,8 +1,10 @@
 package durability
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,13 +12,17 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/crashfs"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
-// mountDisk returns a directory, and a power cut that takes from it all that was not synced.
+// mountDisk returns a directory without times, and a power cut that takes from it all that was not synced.
 func mountDisk(t *testing.T, fault crashfs.Fault) (dir string, cut func()) {
 	dir, disk := t.TempDir(), crashfs.New(fault)
+	disk.Keep(crashfs.NoTimes)
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	unmount, err := disk.Mount(dir)
 	needs.Met(t, "/dev/fuse and the right to mount", err)
 	t.Cleanup(func() { must(t, unmount()) })
@@ -68,7 +74,7 @@ func TestAStoreWithOnlyWriteTimesNeedsAdoptingAfterEachPowerCut(t *testing.T) {
 	t.Parallel()
 	h := newHall(t, 3)
 	for _, disk := range h.disks {
-		disk.KeepWriteTimes()
+		disk.Keep(crashfs.WriteTimes)
 	}
 	h.open()
 	h.write(10)
@@ -93,4 +99,29 @@ func TestAStoreWithOnlyWriteTimesNeedsAdoptingAfterEachPowerCut(t *testing.T) {
 			t.Errorf("%s took itself for a copy after a mere restart, or after it was adopted", n.Name)
 		}
 	}
+}
+
+func TestACopyIsNoticedWithoutAnyTimes(t *testing.T) {
+	disk, cut := mountDisk(t, func(string) syscall.Errno { return 0 })
+	dir, backup := filepath.Join(disk, "log"), filepath.Join(disk, "backup")
+	demand := func(what, dir string, want birthmark.Origin) *birthmark.File {
+		t.Helper()
+		mark, err := birthmark.Open(dir, birthmark.Wanted)
+		if must(t, err); mark.Origin() != want {
+			t.Fatalf("the origin of %s is %d, not %d", what, mark.Origin(), want)
+		}
+		return mark
+	}
+	must(t, errors.Join(os.Mkdir(dir, 0o700), durable.SyncDir(disk)))
+	must(t, demand("a store without a birthmark", dir, birthmark.Copied).SetOrigin(birthmark.Own))
+	cut()
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	demand("a copy", backup, birthmark.Copied)
+	must(t, demand("a store that has lost power", dir, birthmark.Own).Renew())
+	must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+	must(t, demand("a copy in its original's place", dir, birthmark.Copied).Adopt())
+
+	t.Setenv("XDG_STATE_HOME", filepath.Join(disk, "state"))
+	must(t, demand("an adopted copy on another machine", dir, birthmark.Own).Renew())
+	demand("a store on a machine that has no times anywhere", dir, birthmark.Copied)
 }

@@ -28,7 +28,7 @@ type Fault func(call string) syscall.Errno
 type Disk struct {
 	fault Fault
 	dark  atomic.Bool
-	timed atomic.Bool
+	times atomic.Uint32
 
 	mu   sync.Mutex
 	root *inode
@@ -65,8 +65,20 @@ func newDirectory() *inode { return &inode{names: map[string]*inode{}, stored: m
 
 func newFile() *inode { return &inode{dirty: map[int][]byte{}, dropped: map[int][]byte{}} }
 
-// KeepWriteTimes has the disk keep a time of writing that a program sets, and give it as the change time too. It has no other times.
-func (d *Disk) KeepWriteTimes() { d.timed.Store(true) }
+// Times says what a disk gives as a file's time of writing and of change. It has no birth times.
+type Times uint32
+
+const (
+	// CreationTimes, the default, gives when the file was made, which no program can set.
+	CreationTimes Times = iota
+	// WriteTimes gives the time of writing that a program has set.
+	WriteTimes
+	// NoTimes gives 0.
+	NoTimes
+)
+
+// Keep sets the times that new files get.
+func (d *Disk) Keep(times Times) { d.times.Store(uint32(times)) }
 
 // PowerOff has every change fail from now on. A Fault may call it, and then its own call is the first to fail.
 func (d *Disk) PowerOff() { d.dark.Store(true) }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -150,7 +151,7 @@ func (m *mount) serve(op uint32, n *inode, body []byte) (reply []byte, errno sys
 		return nil, unix.ENOENT
 	case opSetattr:
 		const setsSize, setsWriteTime = 1 << 3, 1 << 5
-		if u32(0)&setsWriteTime != 0 && m.timed.Load() {
+		if u32(0)&setsWriteTime != 0 && Times(m.times.Load()) == WriteTimes {
 			n.writtenAt = u64(40)
 		}
 		if u32(0)&setsSize != 0 {
@@ -207,6 +208,9 @@ func (m *mount) serve(op uint32, n *inode, body []byte) (reply []byte, errno sys
 func (m *mount) add(call string, dir *inode, name string, n *inode) ([]byte, syscall.Errno) {
 	if errno := m.relink(call, link{dir, name, n}); errno != 0 {
 		return nil, errno
+	}
+	if n.writtenAt == 0 && Times(m.times.Load()) == CreationTimes {
+		n.writtenAt = uint64(time.Now().Unix())
 	}
 	return m.entry(n), 0
 }

@@ -143,7 +143,7 @@ func (f *File) judge(stored content, need Need) error {
 		f.unproven = true
 	case stored.Identity == unsure:
 		f.unproven = need != Unneeded
-	case stored.Identity.Volume == twinVolume:
+	case stored.Identity.isTwins():
 		if fits, err := twinFits(filepath.Dir(f.path), stored.Identity); err != nil || fits {
 			return err
 		}
@@ -244,10 +244,10 @@ func (f *File) replace(origin Origin) error {
 		return err
 	}
 	f.origin, f.unproven, f.blind = origin, false, born == blind || born == unsure
-	if err := syncPath(dir); err != nil || born.Volume != twinVolume {
+	if err := syncPath(dir); err != nil || !born.isTwins() {
 		return err
 	}
-	return removeOthers(dir, twinPrefix, twinName(born))
+	return removeOthers(twinDir(dir, born.Volume), twinPrefix, twinName(born))
 }
 
 func (f *File) create(path string, origin Origin) (born identity, err error) {
@@ -264,7 +264,7 @@ func (f *File) create(path string, origin Origin) (born identity, err error) {
 	if err != nil {
 		return born, err
 	}
-	if f.adopted && born == unsure {
+	if f.adopted && (born == unsure || born.Volume == farVolume) { // The node may run as another user, or on another machine.
 		born = blind
 	}
 	// A copy goes on naming its original until it takes that one's place, however often it restarts.

@@ -11,31 +11,71 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
 // Some file systems have neither birth times nor lasting inodes. There a birthmark records the change time of an empty
 // file beside it, its twin, since no program can set that. It cannot record its own, which writing it would alter.
 // A chown alters it too, so a twin that does not fit leaves the store unproven.
+//
+// Where the file system has no times at all, the twin is a far one. It lies beside the machine's notes (left.go), in a
+// folder that is named after the store's path. The birthmark of an old copy names a twin that has been deleted since.
 
 const (
 	twinPrefix = Name + "-twin-"
 	// twinVolume is the Volume of an identity that is a twin's. Its Handle then names the twin.
 	twinVolume = 0x7477696e
+	// farVolume is the same for a far twin.
+	farVolume = 0x666172
 )
 
-// blind is an identity that fits any file of which nothing is known. An adopted store has it until its node starts, if its
-// twin proves nothing. So has every store on a file system with no times at all, where a copy is like a block-exact snapshot.
+// blind is an identity that fits any file of which nothing is known. An adopted store has it until its node starts, if it
+// can have no twin beside it.
 var blind = identity{Volume: 0x626c696e64}
 
-// unsure is the identity where a copy could keep its twin's time. It leaves the store unproven at every start.
+// unsure is the identity where a copy could keep its twin's time, or there is no place for a far one.
+// It leaves the store unproven at every start.
 var unsure = identity{Volume: 0x756e73757265}
 
 func twinName(id identity) string { return fmt.Sprintf("%s%016x", twinPrefix, id.Handle) }
 
-// makeTwin returns the identity of a new twin, which is durable, or else unsure or blind.
+func (i identity) isTwins() bool { return i.Volume == twinVolume || i.Volume == farVolume }
+
+// twinDir returns where a twin of a directory's birthmark lies.
+func twinDir(dir string, volume uint64) string {
+	if volume != farVolume {
+		return dir
+	}
+	if absolute, err := filepath.Abs(dir); err == nil {
+		dir = absolute
+	}
+	return filepath.Join(filepath.Dir(leftDir()), "ledgerline-twins", fmt.Sprintf("%016x", xxhash.Sum64String(dir)))
+}
+
+// makeTwin returns the identity of a new twin, which is durable, or else unsure.
 func makeTwin(dir string) (identity, error) {
-	id := identity{Handle: rand.Uint64(), Volume: twinVolume}
+	if id, err := makeTwinIn(dir, twinVolume); id != blind || err != nil {
+		return id, err
+	}
+	if far := twinDir(dir, farVolume); leftDir() != "" && makeDurableDir(far) == nil {
+		if id, err := makeTwinIn(far, farVolume); id.isTwins() && err == nil {
+			return id, nil
+		}
+	}
+	return unsure, nil
+}
+
+func makeDurableDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(makeDurableDir(filepath.Dir(dir)), os.MkdirAll(dir, 0o700), syncPath(filepath.Dir(dir)))
+}
+
+// makeTwinIn returns blind if the file system has no times.
+func makeTwinIn(dir string, volume uint64) (identity, error) {
+	id := identity{Handle: rand.Uint64(), Volume: volume}
 	path := filepath.Join(dir, twinName(id))
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return id, err
@@ -60,8 +100,8 @@ func makeTwin(dir string) (identity, error) {
 }
 
 func twinFits(dir string, id identity) (bool, error) {
-	changed, err := changeTime(filepath.Join(dir, twinName(id)))
-	if errors.Is(err, fs.ErrNotExist) {
+	changed, err := changeTime(filepath.Join(twinDir(dir, id.Volume), twinName(id)))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && id.Volume == farVolume {
 		return false, nil
 	}
 	return uint64(changed.UnixNano()) == id.Born, err

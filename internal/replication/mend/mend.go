@@ -54,6 +54,8 @@ type Mender struct {
 	Replica Replica
 
 	askAt time.Duration
+	// askFrom is the index at which the next turn's holes begin.
+	askFrom uint64
 }
 
 // KnownEnd returns where a log ends with its lost entries, or nil if that or its vote is uncertain.
@@ -81,27 +83,35 @@ func (m *Mender) Tick(now time.Duration) {
 		return
 	}
 	m.askAt = now + askInterval
+	holes := m.dueHoles()
 	for _, node := range m.Replica.OtherNodes() {
-		m.askForHoles(node, 0, maxHolesAsked)
+		for _, h := range holes {
+			m.askFor(node, h)
+		}
 	}
 }
 
-// maxHolesAsked bounds the questions that a node gets at a time. To ask only for the first hole would not do, since
-// the other log may have lost its anchor, and get that back only by way of a later one.
+// maxHolesAsked bounds the questions that a node gets at a time.
 const maxHolesAsked = 8
 
-// askForHoles asks for the first few holes that begin at or after an index.
-func (m *Mender) askForHoles(node api.NodeID, from uint64, count int) {
-	for h := range m.Log.Holes {
-		if h.First < from {
-			continue
-		}
-		anchor := &wire.LogEnd{Term: api.Term(h.AnchorTerm), Index: h.Anchor}
-		m.send(node, &wire.Mend{First: h.First, Last: h.Last, Anchor: anchor})
-		if count--; count == 0 {
-			return
-		}
+// dueHoles returns the next few holes, so that each has its turn. To ask only for the first would not do, since
+// the other log may have lost their anchors, and get those back only by way of later ones.
+func (m *Mender) dueHoles() []raftlog.Hole {
+	holes := m.holesFrom(m.askFrom)
+	if m.askFrom = 0; len(holes) > maxHolesAsked {
+		holes, m.askFrom = holes[:maxHolesAsked], holes[maxHolesAsked].First
 	}
+	return holes
+}
+
+// holesFrom returns the holes that begin at or after an index.
+func (m *Mender) holesFrom(index uint64) []raftlog.Hole {
+	return slices.DeleteFunc(slices.Collect(m.Log.Holes), func(h raftlog.Hole) bool { return h.First < index })
+}
+
+func (m *Mender) askFor(node api.NodeID, h raftlog.Hole) {
+	anchor := &wire.LogEnd{Term: api.Term(h.AnchorTerm), Index: h.Anchor}
+	m.send(node, &wire.Mend{First: h.First, Last: h.Last, Anchor: anchor})
 }
 
 // AskForTail asks a damaged replica for the entries that its log has beyond this one's.
@@ -156,8 +166,8 @@ func (m *Mender) take(from api.NodeID, answer *wire.Mend) {
 		}
 		if mended {
 			m.Finish()
-		} else {
-			m.askForHoles(from, answer.First, 1)
+		} else if left := m.holesFrom(answer.First); len(left) > 0 {
+			m.askFor(from, left[0])
 		}
 	}
 }

@@ -14,9 +14,9 @@ func (r *replica) lendState(to api.ReplicaID) {
 	if r.lender == nil {
 		r.lender = snapshot.NewSender(&r.set.snapshots, lending{r}, false)
 	}
-	if !r.lender.Sending(to) && !r.set.snapshots.Busy() {
+	if !r.lender.Sending(to) && !r.set.snapshots.BusyFor(r.nodeOf(to)) {
 		r.commitToEngine()
-		r.lender.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
+		r.lender.Begin(to, r.nodeOf(to), r.space.Snapshot(), r.applied.Index, r.applied.Term)
 	}
 }
 

@@ -37,12 +37,16 @@ func (t *term) sendSnapshot(to api.ReplicaID) {
 		t.SnapshotEnded(to, false) // It would take no chunk, and keep other replicas waiting for their turn.
 		return
 	}
+	if r.set.snapshots.BusyFor(r.nodeOf(to)) {
+		t.SnapshotEnded(to, false) // Raft asks again after the follower's next answer.
+		return
+	}
 	if r.disputed() && t.logReachesMajority(to) {
 		t.SnapshotEnded(to, false) // A copy would pass for a second witness.
 		return
 	}
 	r.commitToEngine()
-	t.snapshots.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
+	t.snapshots.Begin(to, r.nodeOf(to), r.space.Snapshot(), r.applied.Index, r.applied.Term)
 }
 
 // logReachesMajority reports whether the shard can commit, if only an operator's verdict, without any snapshot and without one follower.

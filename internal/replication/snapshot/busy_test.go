@@ -1,21 +1,27 @@
 package snapshot
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/api"
 )
 
 func TestCopiesToOneFollowerLeaveRoomForAnothers(t *testing.T) {
 	p := newPair(t, 1)
 	site := p.sender.site
-	for range maxTransfers { // Each is another shard's.
-		NewSender(site, p, false).Begin(follower, p.state.Snapshot(), 1, 1)
+	var senders []*Sender // Each is another shard's.
+	for node, want := range []int{2, 1, 1, 0} {
+		begun := 0
+		for ; !site.BusyFor(api.NodeID(node)); begun++ {
+			sender := NewSender(site, p, false)
+			sender.Begin(follower, api.NodeID(node), p.state.Snapshot(), 1, 1)
+			senders = append(senders, sender)
+		}
+		if begun != want {
+			t.Fatalf("node %d gets %d copies at once, not %d", node, begun, want)
+		}
 	}
-	var waits error
-	if site.Busy() {
-		waits = errors.New("the lane begins no copy for anyone else")
+	if senders[2].Close(); !site.BusyFor(0) || site.BusyFor(1) {
+		t.Error("the place of a copy that has ended goes to the slow node")
 	}
-	xfail.Known(t, "copies to a slow node hold up a lane's other copies", waits)
 }

@@ -44,6 +44,7 @@ type Sender struct {
 type transfer struct {
 	id    uint64
 	to    api.ReplicaID
+	node  api.NodeID
 	state kv.Snapshot
 	log   *CatchUpLog
 
@@ -83,13 +84,13 @@ func NewSender(site *Site, leader Leader, paceable bool) *Sender {
 
 // Begin sends a state, which it will close, in place of any that is on its way to that follower.
 // The state is as of the given entry, and every later one must be passed to Applied.
-func (s *Sender) Begin(to api.ReplicaID, state kv.Snapshot, index uint64, term api.Term) {
+func (s *Sender) Begin(to api.ReplicaID, node api.NodeID, state kv.Snapshot, index uint64, term api.Term) {
 	if old := s.transferTo(to); old != nil {
 		s.end(old)
 	}
-	tr := &transfer{id: s.site.Lane.Rand().Uint64(), to: to, state: state, log: s.beginLog(to, index, term), ackedAt: s.site.Lane.Now()}
+	tr := &transfer{id: s.site.Lane.Rand().Uint64(), to: to, node: node, state: state, log: s.beginLog(to, index, term), ackedAt: s.site.Lane.Now()}
 	s.transfers = append(s.transfers, tr)
-	s.site.transfers++
+	s.site.transfers = append(s.site.transfers, node)
 	s.send(tr, &outgoing{SnapshotChunk: &wire.SnapshotChunk{Position: state.Get(s.site.PositionKey)}})
 }
 
@@ -228,7 +229,7 @@ func (s *Sender) read(tr *transfer) *outgoing {
 
 // sendNext sends the chunks that were read ahead, as far as the window has room for them.
 func (s *Sender) sendNext(tr *transfer) {
-	for len(tr.ahead) > 0 && !tr.waking && len(tr.sent) < max(tr.window/s.site.transfers, 1) {
+	for len(tr.ahead) > 0 && !tr.waking && len(tr.sent) < max(tr.window/len(s.site.transfers), 1) {
 		o, now := tr.ahead[0], s.site.Lane.Now()
 		if !o.digests() && slices.ContainsFunc(tr.sent, (*outgoing).digests) {
 			break // Lower keys may have to be sent first.
@@ -283,7 +284,8 @@ func (s *Sender) fail(tr *transfer) {
 func (s *Sender) end(tr *transfer) {
 	tr.ended = true
 	s.transfers = slices.DeleteFunc(s.transfers, func(other *transfer) bool { return other == tr })
-	s.site.transfers--
+	at := slices.Index(s.site.transfers, tr.node)
+	s.site.transfers = slices.Delete(s.site.transfers, at, at+1)
 	if !tr.reading {
 		tr.state.Close()
 	}

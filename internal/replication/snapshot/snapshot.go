@@ -22,12 +22,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
 
 const (
-	maxTransfers = 2 // for each lane
+	// A lane sends the first number of snapshots at a time. Those may be to a very slow node, so a node
+	// that is getting none may have one besides, up to the second number in all.
+	usualTransfers, maxTransfers = 2, 4
 	// A lane's transfers together have so many chunks on their way at most, and fewer once one has queued for maxQueueing.
 	window      = 4
 	maxQueueing = 25 * time.Millisecond
@@ -54,12 +57,17 @@ type Site struct {
 	// HasRoom reports whether the disk may take another chunk.
 	HasRoom func() bool
 
-	transfers     int
+	transfers     []api.NodeID // where each goes
 	reads, writes line
 }
 
 // Busy reports whether the lane sends as many snapshots as it may.
-func (s *Site) Busy() bool { return s.transfers >= maxTransfers }
+func (s *Site) Busy() bool { return len(s.transfers) >= maxTransfers }
+
+// BusyFor reports whether a snapshot for a node must wait.
+func (s *Site) BusyFor(node api.NodeID) bool {
+	return s.Busy() || len(s.transfers) >= usualTransfers && slices.Contains(s.transfers, node)
+}
 
 // line is disk work that is done one piece at a time, so that a rebuild of many shards takes one core for
 // each lane, and not all that there are. A transfer has one piece in it at most. The first is under way.

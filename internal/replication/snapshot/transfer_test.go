@@ -76,7 +76,7 @@ func (p *pair) SendChunk(chunk *wire.SnapshotChunk) {
 	})
 }
 
-func (p *pair) begin() { p.sender.Begin(follower, p.state.Snapshot(), 1, 1) }
+func (p *pair) begin() { p.sender.Begin(follower, 1, p.state.Snapshot(), 1, 1) }
 
 func (p *pair) deliver(message int) {
 	p.sent[message]()

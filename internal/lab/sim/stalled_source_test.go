@@ -255,14 +255,29 @@ func TestSignUpsGoOnBesideAParentThatStallsAtItsCutover(t *testing.T) {
 		step := func() *api.ReshardStep { return topology.ParentIn(w.view.TableNamed(users), w.shardOf(w.first)) }
 		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: users, Shards: 18}}}, nil)
 		w.await("the step", func() bool { return step() != nil })
-		snapshots := w.copyDisks(w.index)
 		w.await("its cutover", func() bool { return step().GetCutover() != 0 })
 		if seed == 3 {
-			w.signsUp(w.first, "ada")
+			snapshots := w.copyIndexThatIsHeldUp()
+			if !w.signsUp(w.first, "ada") {
+				w.fail("the first sign-up fails")
+			}
 			w.putBack(snapshots)
 		}
 		w.stallByPowerCut()
 		w.table = w.view.TableNamed(users)
 		w.takesOnlyNewValues()
 	}
+}
+
+// copyIndexThatIsHeldUp copies the index's machines once the parents have fenced, and before the index can log that.
+// Those machines hold some parents too. If one lost its fence, the index would rightly be rebuilt.
+func (w *signUps) copyIndexThatIsHeldUp() map[*machine]*disk {
+	for _, m := range w.index {
+		m.parted = w.table.Indexes[0].Ranges[0].Shard
+	}
+	w.sleep(200 * time.Millisecond)
+	for _, m := range w.index {
+		m.parted = 0
+	}
+	return w.copyDisks(w.index)
 }

@@ -204,6 +204,10 @@ func TestANodeWithADamagedBirthmarkCatchesUpUnaided(t *testing.T) {
 		l.awaitStatus(healthy)
 		stop(a)
 		must(t, os.WriteFile(birthmarkIn(dir), []byte("rot"), 0o600))
+		if datadir.IsCopy(dir) {
+			t.Fatal("the spare does not stand in for the birthmark")
+		}
+		must(t, os.WriteFile(filepath.Join(dir, "log", birthmark.SpareName), []byte("rot"), 0o600))
 		if !datadir.IsCopy(dir) {
 			t.Fatal("the directory passes for the node's own")
 		}

@@ -61,6 +61,8 @@ const (
 	Wanted
 	// Required is for a store that was given one. It counts as Copied.
 	Required
+	// Spared is Required, for a store whose every birthmark has had a spare, which may stand in for it.
+	Spared
 )
 
 // identity is what a file keeps through a reboot, a rename or a change of owner, and loses when it is copied.
@@ -117,24 +119,28 @@ func Open(dir string, need Need) (*File, error) { return open(dir, need, identif
 func open(dir string, need Need, identify func(string) (identity, error)) (*File, error) {
 	f := &File{path: filepath.Join(dir, Name), identify: identify}
 	data, err := os.ReadFile(f.path)
-	if missing := errors.Is(err, fs.ErrNotExist); missing && need != Required {
+	if missing := errors.Is(err, fs.ErrNotExist); missing && need < Required {
 		f.unproven = need == Wanted
 		return f, nil
 	} else if err != nil && !missing {
 		return nil, err
 	}
 	stored, ok := decode(data)
+	if !ok && need == Spared {
+		stored, ok = f.readSpare()
+		identify = func(string) (identity, error) { return stored.Identity, nil } // The spare has shown that it is no copy.
+	}
 	if !ok {
 		f.origin = Copied
 		return f, fmt.Errorf("%s: %w", f.path, ErrLost)
 	}
-	if err := f.judge(stored, need); err != nil {
+	if err := f.judge(stored, need, identify); err != nil {
 		return nil, err
 	}
 	return f, nil
 }
 
-func (f *File) judge(stored content, need Need) error {
+func (f *File) judge(stored content, need Need, identify func(string) (identity, error)) error {
 	if f.origin = stored.Origin; wasLeft(stored.Identity) {
 		f.origin = Copied
 	}
@@ -149,7 +155,7 @@ func (f *File) judge(stored content, need Need) error {
 		}
 		f.unproven, f.original = true, stored.Identity
 	default:
-		if actual, err := f.identify(f.path); err != nil || stored.Identity.fits(actual) || stored.Identity == cmp.Or(actual, blind) {
+		if actual, err := identify(f.path); err != nil || stored.Identity.fits(actual) || stored.Identity == cmp.Or(actual, blind) {
 			return err
 		}
 		f.origin, f.original = Copied, stored.Identity
@@ -211,7 +217,7 @@ func (f *File) Renew() error {
 // Erase durably empties the birthmark in a directory, which then counts as a copy. Unlike SetOrigin, it needs no free block.
 func Erase(dir string) error {
 	path := filepath.Join(dir, Name)
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(dir, SpareName)), os.WriteFile(path, nil, 0o600)); err != nil {
 		return err
 	}
 	return errors.Join(syncPath(path), syncPath(dir))
@@ -225,22 +231,28 @@ func (f *File) Blind() bool {
 }
 
 func (f *File) replace(origin Origin) error {
-	dir, temp := filepath.Dir(f.path), f.path+".tmp"
+	dir := filepath.Dir(f.path)
 	if origin != Copied && f.original != (identity{}) {
 		if err := os.WriteFile(filepath.Join(dir, leftName(f.original)), nil, 0o600); err != nil {
 			return err
 		}
 		f.original = identity{}
 	}
-	// A file that a crash has left may be in a backup already, so it is not used again.
-	if err := os.Remove(temp); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	born, err := f.create(temp, origin)
+	var born identity
+	var mark content
+	err := createTemp(f.path, func(temp string) (data []byte, err error) {
+		born, err = f.identifyNew(temp)
+		// A copy goes on naming its original until it takes that one's place, however often it restarts.
+		mark = content{cmp.Or(f.original, born), origin}
+		return mark.encode(), err
+	})
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(temp, f.path); err != nil {
+	if err := f.replaceSpare(mark); err != nil {
+		return err
+	}
+	if err := os.Rename(f.path+tempSuffix, f.path); err != nil {
 		return err
 	}
 	f.origin, f.unproven, f.blind = origin, false, born == blind || born == unsure
@@ -250,31 +262,43 @@ func (f *File) replace(origin Origin) error {
 	return removeOthers(twinDir(dir, born.Volume), twinPrefix, twinName(born))
 }
 
-func (f *File) create(path string, origin Origin) (born identity, err error) {
-	// Anyone may read it, so that a node can after root has adopted its directory. It holds no secret.
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
-	if err != nil {
-		return born, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	_ = file.Chmod(0o644) // This overrides the umask. Some file systems have no modes.
+func (f *File) identifyNew(path string) (born identity, err error) {
 	if born, err = f.identify(path); err == nil && born == (identity{}) {
 		born, err = makeTwin(filepath.Dir(path))
-	}
-	if err != nil {
-		return born, err
 	}
 	if f.adopted && (born == unsure || born.Volume == farVolume) { // The node may run as another user, or on another machine.
 		born = blind
 	}
-	// A copy goes on naming its original until it takes that one's place, however often it restarts.
-	if _, err := file.Write(content{cmp.Or(f.original, born), origin}.encode()); err != nil {
-		return born, err
+	return born, err
+}
+
+const tempSuffix = ".tmp"
+
+// createTemp makes and syncs the file that is to take a path's place. Its content may depend on that very file.
+func createTemp(path string, fill func(temp string) ([]byte, error)) (err error) {
+	temp := path + tempSuffix
+	// A file that a crash has left may be in a backup already, so it is not used again.
+	if err := os.Remove(temp); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	if last, err := os.Stat(f.path); err == nil && last.ModTime().Unix() >= time.Now().Unix()-1 {
-		_ = os.Chtimes(path, time.Time{}, nextSecond(last.ModTime(), time.Now())) // Some file systems cannot set times.
+	// Anyone may read it, so that a node can after root has adopted its directory. It holds no secret.
+	file, err := os.OpenFile(temp, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
 	}
-	return born, file.Sync()
+	defer func() { err = errors.Join(err, file.Close()) }()
+	_ = file.Chmod(0o644) // This overrides the umask. Some file systems have no modes.
+	data, err := fill(temp)
+	if err != nil {
+		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if last, err := os.Stat(path); err == nil && last.ModTime().Unix() >= time.Now().Unix()-1 {
+		_ = os.Chtimes(temp, time.Time{}, nextSecond(last.ModTime(), time.Now())) // Some file systems cannot set times.
+	}
+	return file.Sync()
 }
 
 // nextSecond keeps birthmarks from sharing a second, since rsync skips a file whose size and time, in whole seconds,

@@ -208,10 +208,40 @@ func TestOnlyWhatBothSidesKnowIsCompared(t *testing.T) {
 }
 
 func TestANodesOwnDirectoryOutlastsOneDamagedBirthmark(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	dir, f, _ := marked(t)
-	must(t, os.WriteFile(f.path, []byte("rot"), 0o600))
-	_, err := Open(dir, Required)
-	xfail.Known(t, "a damaged birthmark and a power cut need an operator", err)
+	expect := func(what, dir string, need Need, want Origin) {
+		t.Helper()
+		path := filepath.Join(dir, Name)
+		for _, harm := range []func() error{func() error { return os.WriteFile(path, []byte("rot"), 0o600) }, func() error { return os.Remove(path) }} {
+			must(t, harm())
+			if found, _ := Open(dir, need); found.Origin() != want {
+				t.Errorf("the origin of %s is %d, not %d", what, found.Origin(), want)
+			}
+		}
+	}
+	copied, moved := t.TempDir(), t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	expect("the node's own", dir, Spared, Own)
+	expect("a store that 0.1.0 may have written", dir, Required, Copied)
+	expect("a copy", copied, Spared, Copied)
+
+	must(t, f.Renew())
+	backup, err := os.ReadFile(filepath.Join(copied, SpareName))
+	must(t, errors.Join(err, os.WriteFile(f.sparePath(), backup, 0o600)))
+	expect("a restore in place", dir, Spared, Copied)
+	must(t, f.SetOrigin(Copied))
+	expect("one that was disowned", dir, Spared, Copied)
+	must(t, errors.Join(f.SetOrigin(Own), Erase(dir)))
+	expect("one that was disowned on a full disk", dir, Spared, Copied)
+
+	must(t, f.Renew())
+	letClockTick()
+	must(t, os.CopyFS(moved, os.DirFS(dir)))
+	successor := demand(t, moved, Copied)
+	must(t, errors.Join(successor.SetOrigin(Own), successor.NoteOriginal()))
+	expect("one that a move has left", dir, Spared, Copied)
 }
 
 func TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine(t *testing.T) {

@@ -75,7 +75,8 @@ func mayNameBirthmark(events []byte) bool {
 		var event unix.InotifyEvent
 		size, _ := binary.Decode(events, binary.NativeEndian, &event) // The kernel returns only whole events.
 		end := size + int(event.Len)
-		if event.Mask&unix.IN_Q_OVERFLOW != 0 || string(bytes.TrimRight(events[size:end], "\x00")) == Name {
+		name := string(bytes.TrimRight(events[size:end], "\x00"))
+		if event.Mask&unix.IN_Q_OVERFLOW != 0 || name == Name || name == SpareName {
 			return true
 		}
 		events = events[end:]

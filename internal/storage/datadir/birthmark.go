@@ -59,8 +59,10 @@ func (f *Dir) needsBirthmark() birthmark.Need {
 		return birthmark.Unneeded
 	case f.Format < version.Format4:
 		return birthmark.Wanted
+	case f.Format < version.Format5:
+		return birthmark.Required
 	}
-	return birthmark.Required
+	return birthmark.Spared
 }
 
 func (f *Dir) mayHaveLog() bool {

@@ -1,10 +1,12 @@
 package limits
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother(t *testing.T) {
@@ -176,4 +178,21 @@ func TestNobodyHoardsWhileModestCallersAreServed(t *testing.T) {
 			t.Fatalf("%v hoard, and %d bytes are used", hoarders, pool.Used())
 		}
 	}
+}
+
+func TestAFullPoolFitsBesideTheNodesOtherBudgets(t *testing.T) {
+	const whole, message = 256 << 20, 400 << 10
+	pool := NewPool(memory.Requests(whole))
+	for key := range uint32(200) {
+		small, large := new(pool.For(quota.OfKey(2*key+1))), new(pool.For(quota.OfKey(2*key+2)))
+		for small.Grow(CallBytes) {
+		}
+		large.GrowLarge(0, Copies*message, message)
+	}
+	others := memory.Engine(whole) + int64(memory.Intake(whole)+memory.Chunks(whole)+memory.IndexQueues(whole)+memory.Connections(whole))
+	var over error
+	if sum := others + int64(pool.Used()); sum > whole {
+		over = fmt.Errorf("they come to %d MiB of %d", sum>>20, whole>>20)
+	}
+	xfail.Known(t, "a node passes its memory if its pools are full at once", over)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // renewInterval is how soon a snapshot of the volume stops fitting. Until then only the watermark gives away a restore
-// of its files. Each renewal costs two syncs.
+// of its files. Each renewal costs three syncs.
 const renewInterval = 5 * time.Second
 
 // openBirthmark judges the directory, and renews its birthmark before the log is made, repaired or written to.
@@ -95,7 +95,7 @@ func (n *node) keepWatermark(logs *raftlog.Store) {
 		if failure == nil || errors.Is(failure, fs.ErrNotExist) { // A test keeps the log on another file system.
 			marked = segment
 		} else if !warned {
-			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes two more syncs", "error", failure)
+			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes three more syncs", "error", failure)
 		}
 		// A snapshot from before the watermark must not fit either. The next sync tries again, and keepBirthmarkFresh logs a failure.
 		if n.birthmark.Renew() != nil {

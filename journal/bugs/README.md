@@ -306,6 +306,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
 - [Copies from before the upgrade became the cluster](bug-copy-from-before-the-upgrade.md)
 - [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
+- [One damaged birthmark and a power cut needed an operator](bug-one-damaged-birthmark.md)
+- [Copies to a slow node held up those to all others](bug-slow-copy-holds-up-others.md)
+- [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A give-up left half of each transaction, and named none](bug-half-a-transaction-unnamed.md)

@@ -20,4 +20,4 @@ Reports have a new field, in format 3.
 **Since then.** A copy under about an eighth of the write rate may still never end, and `status` says so. It was silent about one whose chunks time out while its node is up, and now names that too (`TestACopyThatGetsNoAnswersIsReported`).
 
 **Why the rest stays.** A follower that takes a snapshot at an eighth of the write rate would take the log no faster, and fall off it again at once. Only a lasting cut of the shard's writes to that follower's speed would keep it, and a minority may not do that to a majority.
-Much the same holds for an index shard, whose copy ends unless it is written at over twice the copy's speed. This is reasoning, and no further fix was tried. `TestARebuildEndsHoweverSlowItsLinkIs` is an expected failure.
+Much the same holds for an index shard, whose copy ends unless it is written at over twice the copy's speed. [A try](tries-at-sectors-copies-and-memory.md) bore that out for a table. `TestARebuildEndsHoweverSlowItsLinkIs` is an expected failure.

@@ -15,6 +15,9 @@ To refuse all such file systems, or to demand `adopt` after every power cut ther
 **Where the change time is only that of writing,** a copy can keep it, and at first such copies passed too. Now the store is unproven at every start. The marker vouches for it after a restart, and after a reboot it catches up or needs `adopt`, which holds for one start.
 `TestAStoreWithOnlyWriteTimesNeedsAdoptingAfterEachPowerCut` failed before. The cost there is an operator after each power cut, and at each start of `dev`.
 
-**What is left.** A file system may have no times at all. The same rule would serve there, by one word in `makeTwin`, but for the test below. A copy within it then reads exactly like the node's own disk after a power cut.
-We first had the node refuse to start there. That broke `TestRealProcessesLosePower`, whose disk promises no more than POSIX does and has no times, and on which a cluster must heal unaided. So the node only warns, and `TestACopyIsNoticedWithoutAnyTimes` is expected to fail.
-With change times added to that disk for one run, the twins outlasted its power cuts.
+**Where there are no times at all,** a copy reads exactly like the node's own disk after a power cut. We first had the node refuse to start there, and then only warn.
+Both a refusal and a demand for `adopt` would break the independent test of power cuts, whose disk has no times, and on which a cluster must heal unaided.
+So the twin now lies on the machine's own file system, under `$XDG_STATE_HOME`, in a folder that is named after the store's path. Where that cannot be had, the store is unproven at every start.
+
+`TestACopyIsNoticedWithoutAnyTimes` now runs on such a disk, and failed before. The disk of `TestRealProcessesLosePower` has been given times, so that it tries the twins too.
+The cost is a renewal at every commit, which such a file system was spared. The independent test passed, with 10,321 writes in 19 rounds. Other runs on the same busy machine had made 20,000 to 42,000.

@@ -10,5 +10,5 @@ All were found by reading the documents and the journal. No fix was built for an
 | Damage to a log's last second passes for a torn write | A second sync for each commit would turn the loss into a refusal, and bring nothing back. It takes such damage on every disk that has the write, and a power cut. This is a matter of cost. | `TestDamageToTheLastSyncsIsReported` |
 | A machine's memory is set back | Every byte that the process has is as after a pause. We did not try a hypervisor's generation id. | None, since it needs a hypervisor |
 | A node of 07279f2b takes a give-up under revoked credentials | The fault is in that program, which no later release can change. | None, for the same reason |
-| A damaged birthmark and a power cut need `adopt` | A second birthmark, or the watermark, could vouch for the directory. But a restore in place of a backup from 0.1.0 would leave either as it is, so an old copy with a damaged birthmark would go on. We chose the wait. | `TestANodesOwnDirectoryOutlastsOneDamagedBirthmark` |
+| A damaged birthmark and a power cut need `adopt` | A second birthmark, or the watermark, could vouch for the directory. But a restore in place of a backup from 0.1.0 would leave either as it is, so an old copy with a damaged birthmark would go on. We chose the wait. | [Fixed since](bug-one-damaged-birthmark.md) |
 | A reboot while a copy catches up needs `adopt` | [Two histories look the same](../recovery/copied-directories.md#a-copy-beside-a-snapshot), and waiting saves a write in one. | None; `TestACopyBesideARebootWaitsToBeAdopted` demands the wait |

@@ -23,4 +23,4 @@ An outage that began after that look, or spared the first bytes, was still damag
 **Tests.** `TestNodesOutwaitTheirDisksAndAreDownMeanwhile`, `TestNoFailedReadOfTheLogIsTakenForDamage`, `TestABadSectorIsNoDamageButKeepsTheEngineFromOpening` and `TestACopyLacksOnlyTheSectorThatCannotBeRead`. They inject the errors above the kernel.
 
 **Why the cost stays.** Any rule that takes a lasting read error for damage is a guess of the kind that failed above. The safe way is to serve the other replicas and keep only the unreadable one waiting.
-But all replicas share one Pebble, whose compactions would fail at that table for as long as it is there. Nobody has tried to change that. `TestABadSectorCostsOnlyItsOwnSpace` is an expected failure.
+But all replicas share one Pebble, whose compactions would fail at that table for as long as it is there. [A try](tries-at-sectors-copies-and-memory.md) showed that. `TestABadSectorCostsOnlyItsOwnSpace` is an expected failure.

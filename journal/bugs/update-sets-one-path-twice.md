@@ -3,6 +3,8 @@
 - **Found by:** A tester. Only the name of its case was kept, so the test was written from that.
 - **Seen:** `set` and `add` of `a.b` left both `{"a.b": 1}` and `{"a": {"b": 2}}`.
 - **Cause:** Overlaps were found by places, and in a record that has neither form the name and the path lead to two.
-- **Fix:** A new field with dots may have no twin in the result, and a name cannot be removed and also set.
+- **Fix:** A new field with dots may have no twin in the result.
+- **Undone:** The fix also refused to remove a name and set it, where the record lacks it. That leaves only one form, and 0.1.0
+  takes it. Schedules 9401990 and 9402104 objected, and the rule is deleted. The test's row for it now demands 0.1.0's result.
 - **Test:** `TestNoUpdateSetsAPathInBothItsForms`.
 - **Cost:** Such updates used to pass, and still do at an old leader during an upgrade.

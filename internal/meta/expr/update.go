@@ -192,11 +192,6 @@ func (u *updater) plan(w *api.WriteRequest) *api.Error {
 		}
 	}
 	for _, a := range w.Actions {
-		// The name and the path would lead to two places in a record that has neither.
-		creates := a.Op == api.Action_SET || a.Op == api.Action_ADD
-		if creates && u.hasFormat5() && strings.Contains(a.Path.Dotted, ".") && u.spend(len(w.Remove)/8) && slices.Contains(w.Remove, a.Path.Dotted) {
-			return about(a, overlap())
-		}
 		if err := u.act(a); err != nil {
 			return err
 		}

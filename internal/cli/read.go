@@ -99,7 +99,7 @@ func scanCommand() *cobra.Command {
 			s.Limit = 0
 			return r.showCount(index.ScanCount(ctx, s))
 		}
-		result, err := fillPage(s.Cursor, s.Limit, func(cursor string, limit int) (client.Page, error) {
+		result, err := fillPage(len(args) > 1, s.Cursor, s.Limit, func(cursor string, limit int) (client.Page, error) {
 			s.Cursor, s.Limit = cursor, limit
 			return index.ScanPage(ctx, s)
 		})
@@ -110,10 +110,11 @@ func scanCommand() *cobra.Command {
 	})
 }
 
-// fillPage goes on from pages of a scan that stop early, and joins them into one that does not. No record moves between them.
-func fillPage(cursor string, limit int, read func(cursor string, limit int) (client.Page, error)) (client.Page, error) {
+// fillPage goes on from pages of a table's scan that stop early, and joins them into one that does not. No record moves between them.
+// An index's rows do, so its page stays as it is.
+func fillPage(ofIndex bool, cursor string, limit int, read func(cursor string, limit int) (client.Page, error)) (client.Page, error) {
 	all, err := read(cursor, limit)
-	for err == nil && all.StoppedEarly {
+	for err == nil && all.StoppedEarly && !ofIndex {
 		var next client.Page
 		next, err = read(all.Cursor, schema.PageLimit(uint32(min(limit, schema.MaxLimit)))-len(all.Rows))
 		next.Rows, next.Lag, next.LagKnown = slices.Concat(all.Rows, next.Rows), max(all.Lag, next.Lag), all.LagKnown && next.LagKnown

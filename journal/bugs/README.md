@@ -507,3 +507,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
 - [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
+- [Revocations side by side were missing from the operator's list](bug-revocations-side-by-side.md)
+- [`scan` of an index lacked or repeated a moving record](bug-scan-command-joins-an-indexs-pages.md)
+- [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)

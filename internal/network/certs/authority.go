@@ -20,6 +20,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gofrs/flock"
 )
 
 const (
@@ -200,6 +202,10 @@ func (a *Authority) List() (all []Issued, err error) {
 // Revoke adds certificates to the directory's revocation list, and returns that for the nodes.
 // It refuses the directory's own admin certificate, without which the nodes could not be told.
 func (a *Authority) Revoke(serials ...string) (lists []byte, err error) {
+	// Commands that run side by side would otherwise each replace the others' additions.
+	lock := flock.New(certFile(a.dir, authority))
+	_ = lock.Lock() // A file system without locks must not keep a stolen certificate alive.
+	defer lock.Close()
 	t, err := a.loadTrust()
 	if err != nil {
 		return nil, err

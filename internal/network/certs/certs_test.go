@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,4 +152,20 @@ func TestARunningClientHeedsAListThatIsPutBesideItsCertificate(t *testing.T) {
 			must(0, config.VerifyConnection(showing(honest)))
 		}
 	})
+}
+
+func TestRevocationsSideBySideAreAllListed(t *testing.T) {
+	a := withNodes(t, strings.Fields("a b c d e f g h")...)
+	var runs sync.WaitGroup
+	for _, issued := range must(a.List()) {
+		if RoleIn(issued.Certificate) == Node {
+			runs.Go(func() { must(must(Open(a.dir)).Revoke(Serial(issued.Certificate))) })
+		}
+	}
+	runs.Wait()
+	for _, issued := range must(a.List()) {
+		if RoleIn(issued.Certificate) == Node && !issued.Revoked {
+			t.Errorf("the list lacks %s", issued.Subject.CommonName)
+		}
+	}
 }

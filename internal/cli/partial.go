@@ -60,21 +60,30 @@ type partialWrite struct {
 	Fate string `json:"fate"`
 }
 
+// relistPause follows a comparison that has met a split or a merge.
+const relistPause = 100 * time.Millisecond
+
 func (r *remote) findPartial(ctx context.Context, withUnknown bool) (*partialTransactions, error) {
-	whole, err := r.Catalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	view := new(topology.View).Apply(whole)
-	var shards []api.ShardID
-	for _, table := range whole.Tables {
-		for _, span := range table.Ranges {
-			if !table.Dropping {
-				shards = append(shards, span.Shard)
+	var view *topology.View
+	compared, err := trail.CompareListed(ctx, r.Trail, func() (shards []api.ShardID, _ error) {
+		if view != nil {
+			time.Sleep(relistPause)
+		}
+		whole, err := r.Catalog(ctx)
+		if err != nil {
+			return nil, err
+		}
+		view = new(topology.View).Apply(whole)
+		for _, table := range whole.Tables {
+			for _, span := range table.Ranges {
+				if !table.Dropping {
+					shards = append(shards, span.Shard)
+				}
 			}
 		}
-	}
-	compared, err := trail.Compare(ctx, r.Trail, shards)
+		slices.Sort(shards)
+		return shards, nil
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package trail
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 
 // slackMs allows for clocks that differ, and for attempts that commit in another order than they began.
 const slackMs = 10_000
+
+// maxRelistings lets a node whose copy of the catalog is behind catch up.
+const maxRelistings = 30
 
 // Reader reads a page of a shard's trail, once the branches that are prepared there have ended.
 type Reader func(context.Context, *api.TrailRequest) (*api.TrailReply, error)
@@ -49,6 +53,26 @@ func (f Findings) CompleteSince(keptSinceMs int64) int64 {
 		return f.CompleteSinceMs
 	}
 	return max(f.CompleteSinceMs, keptSinceMs+slackMs)
+}
+
+// CompareListed is Compare for the shards that list returns, which may be split or merged meanwhile. It then begins again
+// with a new list, since the children have their parents' trails. It gives up once maxRelistings have brought no news.
+func CompareListed(ctx context.Context, read Reader, list func() ([]api.ShardID, error)) (Findings, error) {
+	var last []api.ShardID
+	for unchanged := 0; ; unchanged++ {
+		shards, err := list()
+		if err != nil {
+			return Findings{}, err
+		}
+		if !slices.Equal(shards, last) {
+			last, unchanged = shards, 0
+		}
+		found, err := Compare(ctx, read, shards)
+		refusal, _ := errors.AsType[*api.Error](err)
+		if code := refusal.GetCode(); code != api.Error_SHARD_GONE && code != api.Error_NOT_FOUND || unchanged == maxRelistings {
+			return found, err
+		}
+	}
 }
 
 // Compare reads the trails of all base shards, which may go on committing. It stops at the first failure.

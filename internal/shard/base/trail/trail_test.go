@@ -98,3 +98,23 @@ func TestALostTransactionIsNamedHoweverManyFollowIt(t *testing.T) {
 	}
 	xfail.Known(t, "a partial transaction that is older than the trails goes unnamed", unnamed)
 }
+
+func TestAComparisonBeginsAgainWhileItsShardsAreReplaced(t *testing.T) {
+	const final = 3 * maxRelistings
+	read := func(_ context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+		if req.Shard < final {
+			return nil, api.Errorf([]api.Error_Code{api.Error_SHARD_GONE, api.Error_NOT_FOUND}[req.Shard%2], "split")
+		}
+		return &api.TrailReply{}, nil
+	}
+	for step := range api.ShardID(2) {
+		var listed api.ShardID
+		_, err := CompareListed(t.Context(), read, func() ([]api.ShardID, error) {
+			listed += step
+			return []api.ShardID{listed}, nil
+		})
+		if changes := step > 0; changes != (err == nil) {
+			t.Errorf("got %v (the list changes: %v)", err, changes)
+		}
+	}
+}

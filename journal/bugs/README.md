@@ -501,3 +501,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A failed condition lacked its item at a split or a failover](bug-failed-condition-lacks-its-item.md)
 - [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
 - [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)
+- [A stream's iterator that had missed nothing was refused after a failover or a split](bug-iterator-refused-after-unchanged-writes-and-a-failover.md)
+- [A sign-up was refused just after its unique index had been rebuilt](bug-sign-up-refused-after-a-rebuild-was-ready.md)
+- [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
+- [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)

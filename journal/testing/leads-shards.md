@@ -20,3 +20,7 @@
 | `round` reserves memory beyond its bound | Fixed already: a round has at most `maxChecks` rows, and `roundBytes` | By reading only |
 | The brake on a split's writes | It ends within 20 s. A give-up does no harm: the LSNs jump as a term begins, and a brake ends with its term. | `TestAParentSlowsItsWritesForAChildThatCannotKeepUp`, `TestAGiveUpEndsAParentsBrake` |
 | The memory of index queues | Fixed already | `TestTheQueuesOfANodesIndexShardsFitItsMemory` |
+| Iterators are refused with `keep_s` 3 | [Fixed](../bugs/bug-iterator-refused-after-unchanged-writes-and-a-failover.md) | Its test |
+| `partial-transactions` during a resharding | [Fixed](../bugs/bug-partial-transactions-fails-during-a-resharding.md) | A run on three nodes |
+| `index_not_ready` just after a rebuild | [Fixed](../bugs/bug-sign-up-refused-after-a-rebuild-was-ready.md) | Its test |
+| Long keys outrun the memory of moved rows | They do, after about 250 moves with keys of 4 KB. The page says so, and `lookback.Read` tries again or fails, so no row is missed silently. | `TestAPageSaysThatLongKeysHaveOutrunItsMemoryOfMoves`, and the retry by reading |

@@ -64,8 +64,8 @@ func (m *machine) timelineOfDefinition() uint64 {
 
 func (m *machine) forgetEndedTimelines() {
 	s := m.state.Captured
-	floorUs := captured.LowestFloor(s)
-	s.Ended = slices.DeleteFunc(s.Ended, func(t *wire.EndedTimeline) bool { return t.EndUs < floorUs })
+	oldestUs := captured.OldestPosition(s)
+	s.Ended = slices.DeleteFunc(s.Ended, func(t *wire.EndedTimeline) bool { return t.EndUs < oldestUs })
 	if len(s.Ended) > maxEndedTimelines {
 		s.Ended = latestOfEachSpan(s.Ended[max(len(s.Ended)-maxInheritedTimelines, 0):])
 	}

@@ -27,6 +27,8 @@ const (
 	watchGather = 5 * time.Millisecond
 	// An answer costs as much as several writes, so a busy shard lets this much time pass between two that are not full.
 	watchPace = 50 * time.Millisecond
+	// watchPatience is ample for the prepared branch of a transaction whose shards all serve.
+	watchPatience = 100 * time.Millisecond
 	// lastCutUs is the end of the year 9999. A cut moves a shard's time on, and must leave room for later changes.
 	lastCutUs = 253402300800e6
 )
@@ -59,13 +61,30 @@ type watcher struct {
 func (w *watcher) ended() bool { return w.woken || w.Answered() }
 
 // watch is called after a barrier. Once the prepared branches have ended, the horizon has passed every acknowledged
-// write.
+// write. Their homes may be down, so a reader that is behind the horizon is soon given the changes up to there instead.
 func (ws *watchers) watch(req *shard.Request, ask *api.ShardChangesRequest) {
-	ws.leader.afterPrepared(req, func() { ws.watchNow(req, ask) })
+	l, w := ws.leader, &watcher{Request: req}
+	l.afterPrepared(req, func() {
+		if !w.woken {
+			w.woken = true
+			ws.watchNow(req, ask)
+		}
+	})
+	if w.ended() || ask.Backup || ask.From.GetTimeUs() == 0 || ask.From.Snapshot != nil {
+		return
+	}
+	l.term.After(watchPatience, func() {
+		horizon := l.horizon()
+		unreached := func(timeUs int64) bool { return timeUs > horizon }
+		if !w.ended() && ask.From.TimeUs < horizon && !slices.ContainsFunc(ask.PastsAtUs, unreached) {
+			w.woken = true
+			ws.read(req, true, func() {})
+		}
+	})
 }
 
 // horizon returns the time up to which the shard has all the changes that it will ever have.
-func (m *machine) horizon() int64 { return m.ledger.Horizon(m.state.Captured.TimeUs) }
+func (m *machine) horizon() int64 { return m.ledger.Horizon(m.state.Captured.GetTimeUs()) }
 
 func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 	l := ws.leader
@@ -183,8 +202,11 @@ func (ws *watchers) wake(w *watcher) {
 	}
 }
 
-// readChanges checks the position again once it has read, since changes may have been dropped meanwhile.
-func (ws *watchers) readChanges(req *shard.Request, finish func()) {
+func (ws *watchers) readChanges(req *shard.Request, finish func()) { ws.read(req, false, finish) }
+
+// read checks the position again once it has read, since changes may have been dropped meanwhile. An answer that has not
+// waited for the prepared branches is early, and must not say that it has everything.
+func (ws *watchers) read(req *shard.Request, early bool, finish func()) {
 	l := ws.leader
 	if err := ws.check(req); err != nil || req.Answered() {
 		finish()
@@ -204,7 +226,7 @@ func (ws *watchers) readChanges(req *shard.Request, finish func()) {
 		if err := cmp.Or(ws.check(req), ws.withheldChanges(reply.Changes)); err != nil {
 			req.Fail(err)
 		} else if req.Reserve(l.term.Rand(), min(reply.SizeVT(), maxCharge)) {
-			reply.To.Timeline = timeline
+			reply.To.Timeline, reply.More = timeline, reply.More || early
 			reply.Pasts = captured.PastsAt(l.state.Captured, changefeed.Span(ask.From), ask.PastsAtUs)
 			ws.noteSkipped(ask.From, reply.To)
 			ws.replyWithChanges(req, reply)

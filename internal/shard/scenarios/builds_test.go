@@ -457,3 +457,15 @@ func TestABuildThatCannotDeliverLeavesTheScanThatItShared(t *testing.T) {
 	away.Release()
 	second.finish().list().shows(ids...)
 }
+
+func TestAUniqueRebuildThatIsReadyTakesAClaimThoughItsNodeHearsOfThatLate(t *testing.T) {
+	s, next, release := unscannedEmail(t)
+	release()
+	s.RunUntil(next.covered)
+	next.shard().View = s.View()
+	next.finish()
+	signUp := s.signUp("bob", "b@x")
+	s.Run(200 * time.Millisecond)
+	next.shard().View = nil
+	signUp.succeeds()
+}

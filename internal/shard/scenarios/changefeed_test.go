@@ -334,3 +334,24 @@ func TestAClaimCommitsAtALaterTimeThanTheReleaseOfItsValue(t *testing.T) {
 	released, taken := giver.reads("ann")[0].TimeUs, taker.reads("bob")[0].TimeUs
 	s.expect(taken > released, "the value has two owners at commit time %d", taken)
 }
+
+func TestAFeedGivesTheChangesBeforeAnUndecidedTransaction(t *testing.T) {
+	s := begin(t)
+	s.keepChanges(true, false)
+	c, earlier := s.consume("bob", api.ChangesRequest_NOW), s.neighbours("bob", 2)[1]
+	s.put(earlier, `"n":1`).succeeds()
+	s.put("bob", `"n":1`).succeeds()
+	undecided := s.Hold(commits(s.home("ann")))
+	transaction := s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	s.Run(200 * time.Millisecond)
+	s.put(earlier, `"n":2`).succeeds()
+
+	reply := c.next().succeeds().reply.GetChanges()
+	s.expect(len(reply.Changes) == 2 && reply.More, "got %d changes (more: %v)", len(reply.Changes), reply.More)
+	c.at = reply.To
+	c.next().waits(200 * time.Millisecond)
+	undecided.Release()
+	transaction.succeeds()
+	reply = c.next().succeeds().reply.GetChanges()
+	s.expect(len(reply.Changes) == 2 && !reply.More, "then got %d changes (more: %v)", len(reply.Changes), reply.More)
+}

@@ -177,3 +177,29 @@ func TestAnIteratorOutlastsOnlyTheWritesThatChangedNothing(t *testing.T) {
 	_, _, err := s.stream().Read(t.Context(), held, 100)
 	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "an iterator that has missed a record got %v", err)
 }
+
+func TestAnIteratorOutlastsUnchangedWritesUnderOtherLeadersAndShards(t *testing.T) {
+	for name, change := range map[string]func(*scenario){
+		"failover": func(s *scenario) { s.home("ann").FailOver() },
+		"split":    func(s *scenario) { s.split("ann").catchesUp().cutsOver() },
+		"merge":    func(s *scenario) { s.mergeAll().catchesUp().cutsOver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.retain(&api.ChangeRetention{KeepS: 3})
+			held := must(s.stream().Latest(t.Context()))
+			s.churn("ann", 1)
+			sequence := s.readStream(held, 1)[0].Sequence
+			held = must(s.stream().Resume(t.Context(), sequence, false))
+			change(s)
+			s.Run(time.Second)
+			for range 20 {
+				s.churn("ann", 1)
+			}
+			s.put("ann", `"n":7`).succeeds()
+			s.Run(time.Second)
+			s.readStream(held, 1)
+			s.readStream(must(s.stream().Resume(t.Context(), sequence, false)), 1)
+		})
+	}
+}

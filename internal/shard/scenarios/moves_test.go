@@ -152,3 +152,16 @@ func TestAScanOfAUniqueIndexLooksBackBeforeAMoveIsLogged(t *testing.T) {
 	page := s.submit(emails.shard(), &wire.Request{Op: &wire.Request_Query{Query: &api.QueryRequest{Match: doc(`"email":"a@x"`), LookBackMs: 5000}}})
 	s.expect(len(page.succeeds().reply.GetQuery().Records) == 1, "the page lacks the record that has left: %v", page.reply)
 }
+
+func TestAPageSaysThatLongKeysHaveOutrunItsMemoryOfMoves(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.Run(time.Minute)
+	for i := range 600 {
+		s.put("ann", `"merchant":%d,"open":true,"at":"%04000d"`, 1+i%2, i).succeeds()
+		if i == 10 || i == 599 {
+			page := orders.query(&api.QueryRequest{LookBackMs: 50_000}).succeeds().reply.GetQuery()
+			s.expect(page.ForgottenMs > 0 == (i > 10), "after %d moves it has forgotten %d ms", i, page.ForgottenMs)
+		}
+	}
+}

@@ -62,6 +62,16 @@ func LowestFloor(s *wire.Captured) int64 {
 	return floorUs
 }
 
+// OldestPosition returns the earliest time from which any reader can go on. That lies below the floors if the last
+// changes to be dropped changed nothing, since a stream does not want those.
+func OldestPosition(s *wire.Captured) int64 {
+	oldestUs := min(LowestFloor(s), Trimmed(s).TimeUs)
+	for _, f := range s.LowerFloors {
+		oldestUs = min(oldestUs, trimmedBelow(f).TimeUs)
+	}
+	return oldestUs
+}
+
 // Trimmed returns a rank after which a shard has deleted no change, but for those that changed nothing.
 func Trimmed(s *wire.Captured) *api.ChangeRank {
 	return cmp.Or(s.GetTrimmed(), changefeed.LastRankAt(s.GetFloorUs()))

@@ -22,6 +22,9 @@ import (
 // undecidedPause is how often an undecided claim's source is asked again, in case a push was lost.
 const undecidedPause = 5 * time.Millisecond
 
+// A claim waits for so many pauses for its node to hear that a rebuild is ready. Its caller may have heard already.
+const catalogPause, catalogPauses = 20 * time.Millisecond, 25
+
 // A claim that may be in a deadlock waits for so many pauses on average. See givesWay.
 const greaterPauses, lesserPauses = 4, 100
 
@@ -61,7 +64,9 @@ func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest In
 }
 
 // Place answers a source's claim.
-func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
+func (c *Claims) Place(req *shard.Request, claim *wire.Intent) { c.place(req, claim, catalogPauses) }
+
+func (c *Claims) place(req *shard.Request, claim *wire.Intent, pausesLeft int) {
 	switch {
 	case req.Answered():
 	case c.state.RetiredAsRedundant():
@@ -71,6 +76,8 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 		req.Fail(c.state.TooManyIntents(c.env.Rand()))
 	case c.refusesAll() && (c.state.Redundant(c.env.View()) || c.isOnlyLeaving()):
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
+	case c.refusesAll() && pausesLeft > 0 && c.mayBeReady():
+		c.env.After(catalogPause, func() { c.place(req, claim, pausesLeft-1) })
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
 	case c.witness.MayLack(valueOf(claim)):
@@ -83,6 +90,12 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 	default:
 		c.propose(req, claim)
 	}
+}
+
+// mayBeReady reports whether a later copy of the catalog may call the build ready, since this shard has done its part.
+func (c *Claims) mayBeReady() bool {
+	catalog := c.env.View()
+	return c.state.Validated() && !c.state.Incomplete(catalog) && c.state.Listed(catalog).GetState() == api.Index_BUILDING
 }
 
 // isOnlyLeaving reports whether a build that is being taken away is no rebuild under way. It may have been one long ago.

@@ -440,6 +440,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
 - [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
 - [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
+- [Disks from before an undrain go on without that node's writes (open)](bug-restore-from-before-an-undrain.md)
+- [A give-up of most of the catalog had to be repeated](bug-give-up-reaches-no-member.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
@@ -479,7 +481,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Duplicates were never listed between distant nodes](bug-duplicates-between-distant-nodes.md)
 - [A paused node denied a new API key](bug-paused-node-denies-a-new-key.md)
 - [A late `UpdateTable` enabled a stream again](bug-late-try-enables-a-stream.md)
-- [A feed by gRPC stops at a transaction of over 4 MiB (open)](bug-grpc-feed-at-a-large-transaction.md)
+- [A feed by gRPC stops at a transaction of over 4 MiB](bug-grpc-feed-at-a-large-transaction.md)
 - [A dropped voter that rebooted waited for a learner](bug-dropped-voter-waits-for-a-learner.md)
 - [Writes were told that a dropped index was being rebuilt](bug-dropped-index-is-being-rebuilt.md)
 - [Puts that changed nothing expired a fresh iterator](bug-unchanged-puts-expire-an-iterator.md)
@@ -505,3 +507,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A sign-up was refused just after its unique index had been rebuilt](bug-sign-up-refused-after-a-rebuild-was-ready.md)
 - [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
 - [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)
+- [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)

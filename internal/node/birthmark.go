@@ -14,7 +14,7 @@ import (
 )
 
 // renewInterval is how soon a snapshot of the volume stops fitting. Until then only the watermark gives away a restore
-// of its files. Each renewal costs two syncs.
+// of its files. Each renewal costs three syncs.
 const renewInterval = 5 * time.Second
 
 // openBirthmark judges the directory, and renews its birthmark before the log is made, repaired or written to.
@@ -59,7 +59,7 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
 	} else if n.birthmark.Blind() {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
-			"if it keeps times of writing, the directory counts as a copy after each reboot")
+			"the directory therefore counts as a copy after each reboot")
 	}
 	if rewritten {
 		return birthmark.ForgetWatermarks(dir)
@@ -81,14 +81,11 @@ func (n *node) noteOriginal() {
 // keepWatermark keeps the log from confirming a write that a restore in place could take back unnoticed.
 // Where the segment cannot be given a watermark, only a new birthmark at every sync ensures that.
 func (n *node) keepWatermark(logs *raftlog.Store) {
-	if n.birthmark.Blind() {
-		return // One birthmark is like another there.
-	}
 	var marked uint32
 	var failure error
 	logs.OnSync(func(durable uint64) {
 		segment := raftlog.SegmentOf(durable)
-		if segment == marked {
+		if segment == marked || n.birthmark.Blind() { // One blind birthmark is like another.
 			return
 		}
 		warned := failure != nil
@@ -98,7 +95,7 @@ func (n *node) keepWatermark(logs *raftlog.Store) {
 		if failure == nil || errors.Is(failure, fs.ErrNotExist) { // A test keeps the log on another file system.
 			marked = segment
 		} else if !warned {
-			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes two more syncs", "error", failure)
+			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes three more syncs", "error", failure)
 		}
 		// A snapshot from before the watermark must not fit either. The next sync tries again, and keepBirthmarkFresh logs a failure.
 		if n.birthmark.Renew() != nil {

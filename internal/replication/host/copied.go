@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -9,6 +11,9 @@ import (
 // A store that is a copy becomes the node's own in two steps, and each is stored before it counts. Once it has saved a
 // view that the live catalog has confirmed, it may answer a canvass. Once all its replicas have caught up too, it is
 // like any other.
+
+// originRetry is the pause after a step could not be stored.
+const originRetry = time.Second
 
 // Origin says whether the store is a copy that has yet to catch up.
 func (h *Host) Origin() birthmark.Origin { return birthmark.Origin(h.origin.Load()) }
@@ -30,7 +35,7 @@ func (c *control) followOrigin() {
 	c.Offload(func() { err = h.cfg.StoreOrigin(reached) }, func() {
 		if err != nil {
 			c.Log().Warn("cannot record that this copied directory is catching up", "error", err)
-			c.After(endInterval, c.followOrigin)
+			c.After(originRetry, c.followOrigin)
 			return
 		}
 		if h.origin.Store(uint32(reached)); reached == birthmark.Own {

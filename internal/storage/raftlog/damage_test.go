@@ -9,8 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func summarize(t testing.TB, l *Log) {
@@ -42,17 +40,19 @@ func mend(t testing.TB, l, from *Log) bool {
 	}
 }
 
-func TestEveryDamagedByteBeforeTheLastFrameIsReported(t *testing.T) {
+func TestEveryDamagedByteIsReported(t *testing.T) {
 	cfg := Config{FS: vfs.NewCrashableMem(), Dir: "log", SegmentBytes: 3000}
 	s := mustOpen(t, cfg)
-	l := fill(t, s, 6)
+	l := fill(t, s, 5)
+	endBefore := readFile(t, cfg.FS, "log.end")
+	appendEntry(l, make([]byte, 1000))
+	summarize(t, l)
 	open := func() *Store {
 		clone := cfg
 		clone.FS = cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 		return mustOpen(t, clone)
 	}
-	lastFrame := l.slot(6).at - frameHeaderBytes
-	for _, span := range [][2]position{{at(1, 0), at(1, s.mu.segments[1].previousEnd)}, {at(2, 0), lastFrame}} {
+	for _, span := range [][2]position{{at(1, 0), at(1, s.mu.segments[1].previousEnd)}, {at(2, 0), s.mu.tail}} {
 		for p := span[0]; p < span[1]; p++ {
 			flipByte(t, s, p)
 			if damage := open().Damage(); len(damage) == 0 || !errors.Is(damage[0], ErrCorrupt) {
@@ -61,7 +61,8 @@ func TestEveryDamagedByteBeforeTheLastFrameIsReported(t *testing.T) {
 			flipByte(t, s, p)
 		}
 	}
-	flipByte(t, s, lastFrame+100)
+	flipByte(t, s, l.slot(6).at+100)
+	writeFile(t, cfg.FS, "log.end", endBefore)
 	if torn := open(); torn.Logs()[0].LastIndex() != 5 || len(torn.Damage()) > 0 {
 		t.Fatalf("a torn last frame leaves %d entries, want 5; damage: %v", torn.Logs()[0].LastIndex(), torn.Damage())
 	}
@@ -251,7 +252,6 @@ func FuzzRecoveryOfManyLogs(f *testing.F) {
 			r.submit(i % lanes)
 			mustSync(t, r.store)
 		}
-		r.store.RecordEnd()
 		segments := r.store.mu.segments
 		name := r.store.directory.name(segments[int(file)%len(segments)].number, segmentSuffix)
 		b := readFile(t, r.fs, name)
@@ -273,8 +273,7 @@ func TestALostEndIsReportedAtEveryStart(t *testing.T) {
 	for name, harm := range map[string]func(s *Store, last string, content []byte){
 		"cut":     func(s *Store, last string, content []byte) { writeFile(t, s.directory.fs, last, content[:1500]) },
 		"deleted": func(s *Store, last string, _ []byte) { must(t, s.directory.fs.Remove(last)) },
-		"zeroed after it was recorded": func(s *Store, last string, content []byte) {
-			s.RecordEnd()
+		"zeroed": func(s *Store, last string, content []byte) {
 			clear(content[s.mu.tail.offset()-100:])
 			writeFile(t, s.directory.fs, last, content)
 		},
@@ -297,7 +296,6 @@ func TestALostEndIsReportedAtEveryStart(t *testing.T) {
 			}
 			// A node's first write comes before its replicas have noted their losses.
 			summarize(t, again.NewWriter().Create(uint64(2+start)))
-			again.RecordEnd()
 		}
 	}
 }
@@ -395,11 +393,25 @@ func TestDamageToTheLastSyncsIsReported(t *testing.T) {
 	content := readFile(t, cfg.FS, last)
 	clear(content[s.mu.tail.offset()-100:])
 	writeFile(t, cfg.FS, last, content)
-	var broken error
 	if len(mustOpen(t, cfg).Damage()) == 0 {
-		broken = errors.New("it passes for a torn write")
+		t.Error("it passes for a torn write")
 	}
-	xfail.Known(t, "damage to a log's last second leaves no trace", broken)
+}
+
+// The power fails at each step of one sync, and keeps any part of what was not synced.
+func TestAPowerCutWithinASyncIsNoDamage(t *testing.T) {
+	for seed := range uint64(200) {
+		r := newRig(t, seed)
+		for range 1 + seed%7 {
+			mustSync(t, r.store)
+			r.change(0)
+			r.submit(0)
+		}
+		r.diskLife = int(seed % 6)
+		_, _ = r.store.Sync() // The disk fails within it.
+		r.fs, r.diskLife = r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: r.rng}), -1
+		r.open()
+	}
 }
 
 // Each of five entries in a row is lost from one log, from the other, or from neither.

@@ -1,5 +1,5 @@
 // Package raftlog keeps the Raft logs of all of a node's replicas in one
-// write-ahead log, so that one write and one sync serve them all.
+// write-ahead log, so that each write and sync serves them all.
 //
 // Each lane changes its Logs through its own Writer, and then submits. What is
 // submitted while one sync is under way goes into the next frame. A frame
@@ -11,7 +11,7 @@
 //
 //	0000000007.log     a segment: a header, then frames, then stale bytes
 //	0000000007.first   empty; says that the segments before this one are dropped
-//	../log.end         a point that the log has reached
+//	../log.end         the end of the last frame that may have been confirmed
 //
 //	header   magic and version (8) | number (4) | end of the previous segment (4) | salt (8) | CRC (4)
 //	frame    salt (8) | CRC of the rest (4) | length of the records (4) | records
@@ -25,8 +25,8 @@
 // # Damage
 //
 // A bad frame is a torn write if it is the last one, and is cut off. It is damage if the log
-// was recorded to go further (end.go), or if the owner knows so (NoteLostEnd). Damage to frames
-// later than either leaves the node with a slightly old disk, which the host must cope with in any case.
+// was recorded to go further (end.go), or if the owner knows so (NoteLostEnd). Every frame is
+// recorded before it is confirmed, so a torn one never was.
 //
 // If another frame or segment follows a bad frame, it was once durable. That is a
 // gap, as is a missing segment, and Open goes on after it. Nothing in a gap says

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,10 +13,10 @@ import (
 // directory records a point that the log has reached. It is written only after that point is durable,
 // so a crash can leave it behind the log, but never ahead.
 //
-// To record every frame would take a second sync for each. The size of the last segment is recorded
-// before any frame that depends on it is confirmed, which is seldom, since files are padded and used again.
-// So a segment that is cut short or deleted is always noticed. Frames that are spoiled in place are
-// noticed up to the owner's last RecordEnd.
+// A last frame that is spoiled in place looks like a torn one. So no frame is confirmed until its end is recorded,
+// which takes a second sync. The two cannot overlap: a power cut could then keep the record without its frame, and
+// a sound log would count as damaged. What is submitted meanwhile goes into the next frame, so this costs latency
+// and not throughput. journal/bugs/bug-last-second-of-a-log.md has the measurements.
 //
 //	position (8) | size of that position's segment (4) | CRC (4)
 
@@ -37,12 +36,10 @@ func (e extent) shortOf(other extent) bool {
 	return e.durable < other.durable || e.durable.segment() == other.durable.segment() && e.size < other.size
 }
 
-// An endFile is safe for concurrent use.
+// An endFile belongs to the syncer.
 type endFile struct {
-	sync.Mutex
-	file     vfs.File
-	owner    uint32
-	recorded extent
+	file  vfs.File
+	owner uint32
 }
 
 // open returns what was last recorded. A file that is new or damaged says nothing, which is the zero extent.
@@ -64,42 +61,20 @@ func (f *endFile) open(d directory) (extent, error) {
 }
 
 func (f *endFile) record(e extent) error {
-	f.Lock()
-	defer f.Unlock()
-	if f.file == nil {
-		return errors.New("the Raft log is closed")
-	}
-	if !f.recorded.shortOf(e) {
-		return nil
-	}
 	b := le.AppendUint32(le.AppendUint64(nil, uint64(e.durable)), uint32(e.size))
 	if _, err := f.file.WriteAt(le.AppendUint32(b, crc32.Update(f.owner, castagnoli, b)), 0); err != nil {
 		return err
 	}
-	f.recorded = e
 	return f.file.SyncData()
 }
 
 func (f *endFile) close() error {
-	f.Lock()
-	defer f.Unlock()
 	if f.file == nil {
 		return nil
 	}
 	file := f.file
 	f.file = nil
 	return file.Close()
-}
-
-// RecordEnd notes how far the log is durable, so that a later Open finds out if any of that is lost.
-// It blocks on the disk, but does not hold up Sync. If it fails, so does the store.
-func (s *Store) RecordEnd() {
-	s.mu.Lock()
-	reached := s.mu.reached
-	s.mu.Unlock()
-	if err := s.end.record(reached); err != nil {
-		_ = s.fail(fmt.Errorf("recording the end of the Raft log in %s: %w", s.directory.path, err))
-	}
 }
 
 // FoundEnd returns the position at which Open found the log to end.

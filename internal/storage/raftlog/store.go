@@ -267,10 +267,8 @@ func (s *Store) write(f *frame) (err error) {
 		return err
 	}
 	reached := extent{f.start + position(size), s.syncer.active.size}
-	if before := s.mu.reached; reached.size != before.size || reached.durable.segment() != before.durable.segment() {
-		if err := s.end.record(reached); err != nil {
-			return err
-		}
+	if err := s.end.record(reached); err != nil {
+		return err
 	}
 	for _, tell := range s.syncer.onSync {
 		tell(uint64(reached.durable))

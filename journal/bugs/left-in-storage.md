@@ -1,19 +1,6 @@
-# Three losses that storage still has
+# Losses that storage still has
 
-## Damage to a log's last second
-
-**Tried.** `Store.write` recorded the log's end after every frame, by dropping the condition around `end.record`. That works: the damage of `TestDamageToTheLastSyncsIsReported` was reported.
-The tests of the host and the node passed. `TestEveryDamagedByteBeforeTheLastFrameIsReported` failed, since it spoils a confirmed frame and expects no report.
-
-| p50 of `BenchmarkAppend`, new segments, in ms | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| One sync | 4.3 | 3.2 | 2.2 |
-| Two syncs | 9.9 | 6.8 | 7.3 |
-
-The runs alternated, for 0.3 s each on a busy disk, so they show only the rough size.
-
-**Not merged.** It doubles the wait of every commit, and has been through neither the simulation nor the fault tests. It saves no write, but would turn a silent loss into a refusal. So this loss is open for its cost, and not for lack of a fix.
-The two syncs cannot overlap: a power cut could then keep the end without its frame, and a sound log would count as damaged.
+Damage to a log's last second has been [fixed since](bug-last-second-of-a-log.md).
 
 ## The directory that a move left without `disown`
 

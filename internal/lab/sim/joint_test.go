@@ -121,7 +121,7 @@ func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 func TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup(t *testing.T) {
 	t.Parallel()
 	var waits error
-	for seed := uint64(1); seed <= 8 && waits == nil; seed++ {
+	for seed := uint64(1); seed <= 64 && waits == nil; seed++ {
 		w, _ := worldWithTables(t, seed, 3)
 		id, leader, followers := w.baseShardWith()
 		w.atStepOfMove(id, leader, 3, func(*machine) {

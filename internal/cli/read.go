@@ -123,26 +123,6 @@ func fillPage(ofIndex bool, cursor string, limit int, read func(cursor string, l
 	return all, err
 }
 
-// queryPage passes over empty pages that stop early. It joins none, since a row that moves between two could be in both.
-// Such a row could also be in neither. The lag allows for that, but a token does not, so it gets its first page as that is.
-func queryPage(q client.Query, read func(client.Query) (client.Page, error)) (client.Page, error) {
-	last, err := read(q)
-	for err == nil && last.StoppedEarly && len(last.Rows) == 0 && len(q.Tokens) == 0 {
-		passed := last
-		if schema.GoesBack(q.Cursor) {
-			q.Cursor = passed.PreviousCursor
-			last, err = read(q)
-			last.Cursor = passed.Cursor
-		} else {
-			q.Cursor = passed.Cursor
-			last, err = read(q)
-			last.PreviousCursor = passed.PreviousCursor
-		}
-		last.Lag, last.LagKnown = max(passed.Lag, last.Lag), passed.LagKnown && last.LagKnown
-	}
-	return last, err
-}
-
 func (p printer) showCount(count uint64, err error) error {
 	if errors.Is(err, client.ErrInexact) {
 		return p.show(map[string]any{"count": count, "inexact": true}, func() { p.say("%d (%v)", count, err) })
@@ -206,7 +186,7 @@ func queryCommand() *cobra.Command {
 			q.Limit = 0
 			return r.showCount(index.Count(ctx, q))
 		}
-		result, err := queryPage(q, func(q client.Query) (client.Page, error) { return index.Page(ctx, q) })
+		result, err := index.Page(ctx, q) // Not even an empty page is passed over, since a row could move into it.
 		if err != nil {
 			return err
 		}

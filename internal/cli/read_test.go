@@ -28,21 +28,3 @@ func TestACommandFillsItsPageFromThoseThatStopEarly(t *testing.T) {
 		t.Errorf("got %+v, %v, by limits %v", page, err, limits)
 	}
 }
-
-func TestTheQueryCommandPrintsOnlyWhatKeepsThePromisesOfAPage(t *testing.T) {
-	moving := []client.Row{{Version: 1}}
-	pages := map[string]client.Page{
-		"":  {Cursor: "a", StoppedEarly: true, Lag: time.Second, LagKnown: true},
-		"a": {Cursor: "b", StoppedEarly: true, Rows: moving, LagKnown: true},
-		"b": {Rows: moving, LagKnown: true},
-	}
-	read := func(q client.Query) (client.Page, error) { return pages[q.Cursor], nil }
-	got, err := queryPage(client.Query{Limit: 5}, read)
-	if err != nil || len(got.Rows) != 1 || got.Cursor != "b" || got.Lag != time.Second || !newPage(got).StoppedEarly {
-		t.Errorf("got %+v, %v", got, err)
-	}
-	got, err = queryPage(client.Query{Limit: 5, Tokens: []string{"t"}}, read)
-	if err != nil || got.Cursor != "a" || !newPage(got).StoppedEarly {
-		t.Errorf("with a token, got %+v, %v", got, err)
-	}
-}

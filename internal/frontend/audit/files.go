@@ -66,6 +66,15 @@ func (l *Log) store(topic Topic, lines []byte) error {
 	return nil
 }
 
+// prepare makes the files for changes, so that they have their spare room before the first.
+func (l *Log) prepare() {
+	l.files.Lock()
+	defer l.files.Unlock()
+	for _, topic := range []Topic{Cluster, Schemas} {
+		_ = l.store(topic, nil) // A failure is logged when it costs an entry.
+	}
+}
+
 // catchUp tries again with what the disk has refused.
 func (l *Log) catchUp() {
 	l.files.Lock()
@@ -161,6 +170,7 @@ func appendLines(path string, lines []byte) error {
 	if err = errors.Join(err, file.Sync()); err != nil && info != nil {
 		_ = file.Truncate(info.Size()) // The lines come again, and would be there twice.
 	}
+	reserve(file)
 	return errors.Join(err, file.Close())
 }
 

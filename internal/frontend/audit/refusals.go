@@ -63,6 +63,7 @@ func (l *Log) Refused(entry *api.AuditEntry, stranger bool) {
 
 // Run writes refusals out until the context ends. Only it opens the next window, so none pile up behind a slow disk.
 func (l *Log) Run(ctx context.Context) {
+	l.prepare()
 	defer l.flush(true)
 	for tick := 1; ; tick++ {
 		select {

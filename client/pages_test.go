@@ -41,6 +41,8 @@ func TestASessionsLookupDeniesNoRecordThatMovesBetweenPages(t *testing.T) {
 	wantError(t, session.Add(token.Encode(c.view().Cluster, f.catalog.Tables[0].Id, 2, 0, 7)), nil)
 	_, err := session.Table("t").Index("x").Lookup(t.Context(), Fields{"id": 1}, &map[string]any{})
 	wantError(t, err, ErrNotCurrent)
+	_, err = c.Table("t").Index("x").Lookup(t.Context(), Fields{"id": 1}, &map[string]any{})
+	wantError(t, err, ErrNotCurrent)
 }
 
 const scanTimeout = 3 * time.Second

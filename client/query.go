@@ -46,6 +46,7 @@ type Bound struct {
 // version, or fails with [ErrNotFound]. It is always current, and needs no token, but a session's waits for its writes as any query does.
 // On any other index it reads the first record that matches. If thousands of stale entries come before that, a session's
 // lookup fails with [ErrNotCurrent]: it would take several pages, and the session's record could move past them unseen.
+// So does any other lookup, if it then finds none.
 func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err error) {
 	for q := (Query{Match: match, Limit: 1, Full: true}); ; {
 		page, err := x.Page(ctx, q)
@@ -54,10 +55,10 @@ func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err
 			return 0, err
 		case len(page.Rows) > 0:
 			return page.Rows[0].Version, page.Rows[0].Decode(into)
-		case page.Cursor == "":
+		case page.Cursor == "" && q.Cursor == "":
 			return 0, api.Errorf(api.Error_NOT_FOUND, "no record has that value in index %q", x.name)
-		case x.table.session != nil && x.table.session.tokenFor(x.table.name) != "":
-			return 0, api.Errorf(api.Error_NOT_CURRENT, "index %q has too many stale entries of that value for a lookup to reflect the session's writes", x.name)
+		case page.Cursor == "", x.table.session != nil && x.table.session.tokenFor(x.table.name) != "":
+			return 0, api.Errorf(api.Error_NOT_CURRENT, "index %q has too many stale entries of that value for a lookup to be sure; try again", x.name)
 		}
 		q.Cursor = page.Cursor
 	}

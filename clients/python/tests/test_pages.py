@@ -30,9 +30,10 @@ class PagesTest(unittest.TestCase):
             self.assertEqual(index.lookup({"a": 1}), ledgerline.Row({"id": 1}, 7))
 
     def test_a_sessions_lookup_denies_no_record_that_moves_between_pages(self) -> None:
-        index = ledgerline.Client(["127.0.0.1:1"]).session(TOKEN).table("t").index("x")
-        with replying(STOPPED, {"rows": [], "lag_ms": 0}):
-            self.assertRaises(ledgerline.NotCurrent, index.lookup, {"a": 1})
+        db = ledgerline.Client(["127.0.0.1:1"])
+        for table in db.table("t"), db.session(TOKEN).table("t"):
+            with replying(STOPPED, {"rows": [], "lag_ms": 0}):
+                self.assertRaises(ledgerline.NotCurrent, table.index("x").lookup, {"a": 1})
 
     def test_every_page_has_the_options_that_were_given_as_generators(self) -> None:
         index = ledgerline.Client(["127.0.0.1:1"]).table("t").index("x")

@@ -223,4 +223,6 @@ class IndexCalls(SourceCalls):
             if self._session and self._session._token_for(self._path):  # Its record could move past the pages unseen.
                 raise NotCurrent("the index has too many stale entries for a lookup to reflect the session's writes")
             page = yield from self._query(match, limit=1, full=True, cursor=page.cursor)
+            if not page.rows and not page.cursor:  # A record may have moved into the pages that were passed.
+                raise NotCurrent("the index has too many stale entries for a lookup to be sure; try again")
         return next(iter(page.rows), None)

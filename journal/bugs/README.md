@@ -511,3 +511,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
 - [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
+- [A scan's cursor outlived the normalization of its index](bug-scan-cursor-outlives-a-normalization.md)
+- [The simulated operator gave up a node that was only stopped](bug-simulated-operator-gives-up-a-stopped-node.md)

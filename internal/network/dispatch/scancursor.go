@@ -37,6 +37,12 @@ const (
 	scanCursorHead     = 1 + 4 + 8
 )
 
+// fits reports whether an index, whose rows have some identity, still has them in the places that the scan began with.
+// A cursor of data format 4 names none. It is then from before any normalization, which waits for format 5.
+func (at *scanCursor) fits(index *api.Index, rows uint64) bool {
+	return at.table == 0 || at.rows == rows || at.rows == 0 && !index.NormalizedLater
+}
+
 func scanChecksum(req *api.ScanRequest, body []byte) uint32 {
 	sum := crc32.ChecksumIEEE(body)
 	if req.Index == "" && req.Segments <= 1 {

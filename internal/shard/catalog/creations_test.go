@@ -93,6 +93,6 @@ func TestAUniqueIndexOfTheOldTextRuleIsNormalized(t *testing.T) {
 	w.hasProblem("composed accents")
 	w.release()
 	create()
-	w.until("it is normalized", func() bool { return named().Definition.Normalized })
+	w.until("it is normalized", func() bool { return named().Definition.Normalized && named().NormalizedLater })
 	w.settlesAt("READY")
 }

@@ -100,3 +100,15 @@ func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {
 	}
 	xfail.Known(t, "a unique rebuild waits for unindexable records", waits)
 }
+
+func TestANewLeaderBoundsItsLagBesideASilentSource(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.home("ann").Crash()
+	orders.shard().FailOver()
+	var unknown error
+	if orders.list().succeeds().reply.GetQuery().LagMs == nil {
+		unknown = errors.New("the page has no lag")
+	}
+	xfail.Known(t, "a page's lag can be unknown", unknown)
+}

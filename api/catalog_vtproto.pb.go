@@ -627,6 +627,7 @@ func (m *Index) CloneVT() *Index {
 	r.CreatedShards = m.CreatedShards
 	r.WantedShards = m.WantedShards
 	r.MinShards = m.MinShards
+	r.NormalizedLater = m.NormalizedLater
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*Range, len(rhs))
 		for k, v := range rhs {
@@ -2048,6 +2049,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.MinShards != that.MinShards {
+		return false
+	}
+	if this.NormalizedLater != that.NormalizedLater {
 		return false
 	}
 	if this.WithTable != that.WithTable {
@@ -4075,6 +4079,18 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.NormalizedLater {
+		i--
+		if m.NormalizedLater {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.MinShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShards))
 		i--
@@ -5635,6 +5651,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.MinShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinShards))
+	}
+	if m.NormalizedLater {
+		n += 3
 	}
 	if m.WithTable {
 		n += 3
@@ -10632,6 +10651,26 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NormalizedLater", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NormalizedLater = bool(v != 0)
 		case 116:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithTable", wireType)

@@ -513,3 +513,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
 - [A scan's cursor outlived the normalization of its index](bug-scan-cursor-outlives-a-normalization.md)
 - [The simulated operator gave up a node that was only stopped](bug-simulated-operator-gives-up-a-stopped-node.md)
+- [A page's lag can be unknown (open)](bug-lag-can-be-unknown.md)

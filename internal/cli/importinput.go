@@ -25,7 +25,7 @@ type importInput struct {
 	// name is empty for standard input.
 	name   string
 	stream io.Reader
-	// file is nil unless the input can be read again.
+	// file is what the stream reads, or nil if that cannot be read again.
 	file *os.File
 }
 
@@ -118,6 +118,7 @@ func (in *importInput) copyStream() (err error) {
 		return err
 	}
 	_, err = io.Copy(in.file, in.stream)
+	in.stream = in.file
 	return err
 }
 
@@ -128,7 +129,6 @@ func (in *importInput) fromStart() (io.Reader, error) {
 		if _, err := in.file.Seek(0, io.SeekStart); err != nil {
 			return nil, err
 		}
-		input = in.file
 	}
 	if !strings.HasSuffix(strings.ToLower(in.name), ".gz") {
 		return input, nil
@@ -147,4 +147,22 @@ func (in *importInput) bytesRead(at bulk.Position) int64 {
 	}
 	offset, _ := in.file.Seek(0, io.SeekCurrent) // After an error the bar stays at 0.
 	return offset
+}
+
+// unchanged reads a file only while it has the size and the time with which its import began. The end of a file that is
+// being written again would otherwise pass for the end of the input, even in the middle of a value.
+type unchanged struct {
+	file           *os.File
+	size, modified int64
+}
+
+func (u unchanged) Read(into []byte) (int, error) {
+	n, err := u.file.Read(into)
+	info, failure := u.file.Stat()
+	if failure != nil {
+		return 0, failure
+	} else if info.Size() != u.size || info.ModTime().UnixNano() != u.modified {
+		return 0, fmt.Errorf("%s has changed during the import", u.file.Name())
+	}
+	return n, err
 }

@@ -131,7 +131,7 @@ func TestBadLinesCostOnlyThemselves(t *testing.T) {
 	if want := (Position{Offset: int64(len(text)), Lines: 8, Imported: 3, Refused: 4}); err != nil || !reflect.DeepEqual(at, want) {
 		t.Fatalf("ended at %+v with %v, want %+v", at, err, want)
 	}
-	if want := []int64{2, 4, 6, 5}; !slices.Equal(refused, want) {
+	if want := []int64{2, 4, 5, 6}; !slices.Equal(refused, want) {
 		t.Errorf("refused lines %v, want %v", refused, want)
 	}
 	var out bytes.Buffer

@@ -3,12 +3,14 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -90,7 +92,8 @@ func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
 			beforeSpace[rune(b)]++
 		}
 	}
-	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return counts[a] - counts[b] })
+	// Of two that are as frequent, the one before a space is more likely part of a name.
+	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return cmp.Or(counts[a]-counts[b], beforeSpace[b]-beforeSpace[a]) })
 	return separator, separator != '\t' && beforeSpace[separator] >= max(counts[separator], 1)
 }
 
@@ -128,7 +131,10 @@ func (r *csvRows) readUnquoted() (row, error) {
 func (r *csvRows) readQuoted() (row, error) {
 	from := r.parser.InputOffset()
 	cells, err := r.parser.Read()
+	text := strings.TrimLeft(string(r.unparsed.Next(int(r.parser.InputOffset()-from))), "\r\n")
 	switch {
+	case strings.HasSuffix(text, "\r\r\n"):
+		return row{}, fmt.Errorf(`a row near byte %d ends in CR CR LF, as when Python writes CSV on Windows without newline="": save the file with LF or CRLF`, from)
 	case errors.Is(err, errTooLong):
 		return row{}, fmt.Errorf("a row near byte %d may lack a closing quote: %w; %s", from, err, ordinaryQuotesAdvice)
 	case errors.Is(err, csv.ErrQuote), errors.Is(err, csv.ErrBareQuote):
@@ -137,9 +143,21 @@ func (r *csvRows) readQuoted() (row, error) {
 		return row{}, err
 	}
 	line, _ := r.parser.FieldPos(0)
-	text := strings.TrimLeft(string(r.unparsed.Next(int(r.parser.InputOffset()-from))), "\r\n")
+	// The parser takes any white space for the space after a separator.
+	if r.parser.TrimLeadingSpace && oddSpaces(strings.Join(cells, "")) != oddSpaces(text) && slices.ContainsFunc(cells, filled) {
+		return row{}, fmt.Errorf("a cell on line %d begins with a tab or an unusual space: delete that, or put quotes round the cell", line)
+	}
 	restoreLineEnds(cells, text)
 	return row{cells, text, int64(line)}, nil
+}
+
+func oddSpaces(text string) (count int) {
+	for _, c := range text {
+		if unicode.IsSpace(c) && !strings.ContainsRune(" \r\n", c) {
+			count++
+		}
+	}
+	return count
 }
 
 // restoreLineEnds puts back the CR that the parser drops before each LF, also within a cell.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // accounts is a table of one shard with a unique email, which keeps the results of its writes.
@@ -52,6 +55,13 @@ func (a *accounts) Write(_ context.Context, req *api.WriteRequest) (*api.WriteRe
 func (a *accounts) Query(_ context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	if len(req.Project) == 0 {
 		return nil, errors.New("whole records would time out on a slow link")
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if email, exists := a.emails[field(req.Match, "id")]; len(req.Tokens) == 0 && exists {
+		return &api.QueryReply{Records: [][]byte{record.Doc{}.With("email", record.Number(fmt.Sprint(email)))}}, nil
+	} else if len(req.Tokens) == 0 {
+		return &api.QueryReply{}, nil
 	}
 	if t, _ := token.Parse(req.Tokens[0]); t.Positions[0].LSN > a.lsn {
 		return nil, token.NoSuchWrite(2)
@@ -98,6 +108,47 @@ func TestTheFirstLineWinsWhereverAnImportIsKilled(t *testing.T) {
 		if _, err := into.importer().Run(t.Context(), linesOf(text), saved[len(saved)-1]); err != nil || into.emails[1] != 200 || into.lsn != 2 {
 			t.Errorf("killed after %d rounds, it ends with %v after %d writes, and the emails are %v", saves, err, into.lsn, into.emails)
 		}
+	}
+}
+
+func TestAnImportEndsAsIfItWentLineByLine(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		size := 5 + r.IntN(40)
+		if seed == 199 {
+			size = batchLines + 500
+		}
+		want, owners := map[int64]int64{}, map[int64]int64{}
+		var text strings.Builder
+		var into *accounts
+		for i := range 2 * size { // The first half fills the table.
+			if i == size {
+				into = newAccounts(maps.Clone(want))
+				text.Reset()
+			}
+			id, email := 1+r.Int64N(int64(size)), 1+r.Int64N(int64(size))
+			if text.WriteString(signUps(int(id), int(email))); owners[email] == 0 {
+				delete(owners, want[id])
+				want[id], owners[email] = email, id
+			}
+		}
+		if _, err := into.importer().Run(t.Context(), linesOf(text.String()), Position{}); err != nil || !maps.Equal(into.emails, want) {
+			t.Fatalf("seed %d: it ends with %v, and the emails are %.300s", seed, err, fmt.Sprint(into.emails))
+		}
+	}
+}
+
+func TestANewUniqueIndexMakesAResumedImportPutNoLineTwice(t *testing.T) {
+	text, into := signUps(1, 100, 2, 100, 1, 200), newAccounts(map[int64]int64{})
+	var saved Position
+	im := importInto(into)
+	im.Reached = func(at Position) error { saved = at; return errors.New("killed") }
+	im.Run(t.Context(), linesOf(text), Position{})
+	// Only the second line was written. The application has then given its email to another account.
+	into.results[string(saved.Batch.requestID(&line{number: 2}))] = &api.WriteReply{Token: token.Encode(7, 1, 2, 0, 1)}
+	into.emails, into.lsn = map[int64]int64{2: 300, 3: 100}, 3
+	if at, err := into.importer().Run(t.Context(), linesOf(text), saved); err != nil || at.Imported != 2 || into.emails[2] != 300 {
+		t.Errorf("ended at %+v with %v, and the emails are %v", at, err, into.emails)
 	}
 }
 

@@ -32,18 +32,10 @@ type Batch struct {
 	// Millis and Seed give each line that is marked as sent its request id.
 	Millis int64  `json:"millis"`
 	Seed   uint64 `json:"seed,string"`
-	// Order is how the lines that are marked as sent are being sent. Version 0.1.0 saved none.
-	Order order `json:"order,omitempty"`
+	// Follows has the runs, as joinRuns returns them. They cannot be worked out again, since the table's records and
+	// indexes may have changed. Version 0.1.0 saved none.
+	Follows map[int]int `json:"follows,omitzero"`
 }
-
-type order string
-
-const (
-	// byRuns sends runs side by side, and ends each at its first refusal.
-	byRuns order = "runs"
-	// byLines sends all lines as one run.
-	byLines order = "lines"
-)
 
 type mark = byte
 
@@ -68,6 +60,11 @@ func (b Batch) restore(lines []*line) error {
 	}
 	if len(b.Marks) != len(lines) || strings.Trim(b.Marks, string([]byte{unwritten, sent, written, leftOut})) != "" {
 		return errMisfit
+	}
+	for i, first := range b.Follows {
+		if first < 0 || first >= i {
+			return errMisfit
+		}
 	}
 	for i, l := range lines {
 		if l.mark = b.Marks[i]; l.mark == leftOut {

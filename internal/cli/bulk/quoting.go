@@ -14,7 +14,8 @@ import (
 const ordinaryQuotesAdvice = "if quotes are ordinary characters there, as in a database's dump, add --quotes=false"
 
 // An address of two or three lines may have a row's number of commas in each by chance. More lines seldom do.
-const suspiciousLines = 4
+// A long text may have some such lines among its others, but seldom the greater number.
+const suspiciousLines, manySuspiciousLines = 4, 20
 
 // quoting gathers what the rows of an input show of that.
 type quoting struct {
@@ -29,7 +30,9 @@ type quoting struct {
 }
 
 func newQuoting(separator rune, header row, columns []*column) quoting {
-	return quoting{separator: separator, columns: columns, proven: strings.Contains(header.text, `"`)}
+	q := quoting{separator: separator, columns: columns, proven: strings.Contains(header.text, `"`)}
+	q.see(header)
+	return q
 }
 
 func (q *quoting) see(r row) {
@@ -47,11 +50,12 @@ func (q *quoting) see(r row) {
 	}
 	tabs := q.separator == '\t'
 	hasRows := func(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(cell, "\t") }
+	likeRows := fitting >= manySuspiciousLines || fitting >= suspiciousLines && 2*fitting > lines
 	switch {
-	case tabs && slices.ContainsFunc(r.cells, hasRows), lines >= suspiciousLines && fitting == lines && len(q.columns) > 1:
+	case tabs && slices.ContainsFunc(r.cells, hasRows), likeRows && len(q.columns) > 1:
 		q.swallowing = cmp.Or(q.swallowing, r.line)
 	case 2*fitting <= lines:
-		q.proven = true
+		q.proven = q.proven || misfit(r.cells, q.columns) == nil
 	case lines > 1:
 		q.manyLines = cmp.Or(q.manyLines, r.line)
 	case slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Contains(cell, `"`) }): // It was doubled.

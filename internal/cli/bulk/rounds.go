@@ -30,9 +30,6 @@ import (
 //     after a crash the refused line could otherwise succeed, on top of its successor.
 //
 // A line whose id the cluster has forgotten stays in doubt.
-//
-// Runs go side by side, and nothing shows which unique value a line makes its record give up. So a duplicate is not
-// final at first. Its line and the rest of its run are held back until all others are done, and then go one by one.
 
 const (
 	// writers is how many single writes are in flight at once, or wait for room on the link.
@@ -63,16 +60,13 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	lines, due, ahead := b.lines, sent, r.at
 	if !slices.ContainsFunc(lines, func(l *line) bool { return l.mark == sent }) {
 		due = unwritten
-		marks, order := marksOf(lines), byLines
-		if holdBackRuns(lines); slices.ContainsFunc(soundLines(lines, unwritten), func(l *line) bool { return !l.heldBack }) {
-			order = byRuns
-		}
+		marks := marksOf(lines)
 		for i, l := range lines {
-			if l.mark == unwritten && l.refusal == nil && (order == byLines || !l.heldBack) {
+			if l.mark == unwritten && l.refusal == nil {
 				marks[i] = sent
 			}
 		}
-		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64(), Order: order}
+		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64(), Follows: b.follows}
 	}
 	if err := r.Reached(ahead); err != nil {
 		return err
@@ -80,11 +74,7 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	r.at = ahead
 
 	open := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
-	runs := b.firstRuns
-	if b.firstRuns = nil; runs == nil {
-		runs = r.runsOfRound(lines, due)
-	}
-	setback, err := r.send(ctx, runs)
+	setback, err := r.send(ctx, b.runs(due))
 	for _, l := range open {
 		r.count(l)
 	}
@@ -93,32 +83,6 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 		return setback
 	}
 	return err
-}
-
-// holdBackRuns lets no line overtake one of its run that is held back.
-func holdBackRuns(lines []*line) {
-	if !slices.ContainsFunc(lines, func(l *line) bool { return l.heldBack }) {
-		return
-	}
-	for _, run := range runsOf(lines, unwritten) {
-		for i, l := range run[1:] {
-			l.heldBack = l.heldBack || run[i].heldBack
-		}
-	}
-}
-
-// runsOfRound groups the lines whose ids have just been saved.
-func (r *importer) runsOfRound(lines []*line, due mark) [][]*line {
-	var chosen []*line
-	for i, l := range lines {
-		if r.at.Batch.Marks[i] == sent {
-			chosen = append(chosen, l)
-		}
-	}
-	if chosen = soundLines(chosen, due); r.at.Batch.Order == byLines && len(chosen) > 0 {
-		return [][]*line{chosen}
-	}
-	return runsOf(chosen, due)
 }
 
 // timeForIDs goes by the cluster's time. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
@@ -160,44 +124,6 @@ func marksOf(lines []*line) []mark {
 // soundLines returns those that have a mark, and are not refused.
 func soundLines(lines []*line, m mark) []*line {
 	return slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.mark != m || l.refusal != nil })
-}
-
-// runsOf groups the sound lines that have a mark. Those that share a key or a unique value, also by way of others,
-// are in one run, in the order of the input.
-func runsOf(lines []*line, m mark) (runs [][]*line) {
-	lines = soundLines(lines, m)
-	// This is union-find. Each line points to an earlier one of its run, and the first to itself.
-	earlier := make([]int, len(lines))
-	first := func(i int) int {
-		for ; earlier[i] != i; i = earlier[i] {
-			earlier[i] = earlier[earlier[i]]
-		}
-		return i
-	}
-	join := func(i int, holders map[string]int, name string) {
-		if other, seen := holders[name]; seen {
-			a, b := first(i), first(other)
-			earlier[max(a, b)] = min(a, b)
-		}
-		holders[name] = i
-	}
-	byKey, byValue := make(map[string]int, len(lines)), make(map[string]int, len(lines))
-	for i, l := range lines {
-		earlier[i] = i
-		join(i, byKey, l.key)
-		for _, value := range l.values {
-			join(i, byValue, value)
-		}
-	}
-	runs = make([][]*line, len(lines))
-	for i, l := range lines {
-		if at := first(i); at == i {
-			runs[i] = lines[i : i+1 : i+1]
-		} else {
-			runs[at] = append(runs[at], l)
-		}
-	}
-	return slices.DeleteFunc(runs, func(run []*line) bool { return run == nil })
 }
 
 // count takes note of what has become of a line that was open before the round.
@@ -315,7 +241,7 @@ func (r *importer) try(ctx context.Context, l *line, retry bool) (*api.WriteRepl
 }
 
 // putRun stops at the first line that is neither written nor refused, and returns it.
-// It also stops after a refused line if other runs go beside it, or by the third rule if its key comes again.
+// By the third rule it also stops after a refused line whose key comes again.
 func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 	for i, l := range run {
 		if err := ctx.Err(); err != nil && l.answer == nil {
@@ -325,23 +251,17 @@ func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 		if err == nil {
 			continue
 		}
-		rest, sideBySide := run[i+1:], r.at.Batch.Order == byRuns
-		ends := sideBySide || slices.ContainsFunc(rest, func(later *line) bool { return later.key == l.key })
-		holdsBack := sideBySide && l.mark == unwritten && errors.Is(err, client.ErrDuplicate)
+		rest := run[i+1:]
+		ends := slices.ContainsFunc(rest, func(later *line) bool { return later.key == l.key })
 		if ends && l.mark == unwritten { // An earlier import has stopped here too, and so has sent none of the rest.
 			for _, later := range rest {
-				later.mark, later.heldBack = unwritten, later.heldBack || refuses(err, l)
+				later.mark = unwritten
 			}
 		}
-		switch {
-		case !refuses(err, l):
+		if !refuses(err, l) {
 			return l, err
-		case holdsBack:
-			l.heldBack = true
-		default:
-			l.refusal = err
 		}
-		if ends {
+		if l.refusal = err; ends {
 			break
 		}
 	}

@@ -56,6 +56,8 @@ type target struct {
 	replay     *replay
 	// creation is nil if an earlier run has made the table.
 	creation *api.AlterRequest
+	// noRoom is why the table was made with fewer replicas than it had.
+	noRoom error
 	// records counts those of the replay.
 	records int64
 }
@@ -111,7 +113,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 			return nil, err
 		}
 		if existing == nil {
-			t.creation = r.creation(t, originOf(t, c, m.Cluster == view.Cluster), view)
+			t.creation = r.creation(t, originOf(t, c, m.Cluster == view.Cluster))
 		}
 		targets = append(targets, t)
 	}
@@ -265,20 +267,12 @@ func shellWord(field string) string {
 	return "FIELD"
 }
 
-// creation gives up five replicas on a cluster that has no room for them.
-func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *api.AlterRequest {
+func (r *restore) creation(t *target, origin *api.Origin) *api.AlterRequest {
 	d := t.definition
 	create := &api.CreateTable{
 		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers,
 		Labels: schema.RestoredLabels(d.Labels, time.Now().UnixMilli()),
-		Shards: cmp.Or(uint32(r.Shards), d.WantedShards), Origin: origin,
-	}
-	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
-	if int(d.Replicas) <= len(active) {
-		create.Replicas = d.Replicas
-	} else {
-		r.warn("table %s had %d replicas, for which this cluster has too few nodes; add some, and run `ledgerline replicas set %s %d`",
-			t.name, d.Replicas, t.name, d.Replicas)
+		Shards: cmp.Or(uint32(r.Shards), d.WantedShards), Replicas: d.Replicas, Origin: origin,
 	}
 	for _, x := range d.LocalIndexes {
 		create.Indexes = append(create.Indexes, &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition})

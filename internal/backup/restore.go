@@ -140,6 +140,10 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 		err = sideBySide(ctx, targets, r.create)
 	}
 	for i := 0; i < len(targets) && err == nil; i++ {
+		if t := targets[i]; t.noRoom != nil {
+			r.warn("table %s had %d replicas, for which this cluster has no room (%v); once it has, run `ledgerline replicas set %[1]s %[2]d`",
+				t.name, t.definition.Replicas, t.noRoom)
+		}
 		err = r.load(ctx, targets[i])
 	}
 	if _, damaged := errors.AsType[*archive.Damage](err); !damaged {
@@ -157,11 +161,17 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 	return nil, errors.Join(fmt.Errorf("nothing was restored: %w", err), sideBySide(ctx, targets, r.abandon))
 }
 
+// create gives up five replicas if the catalog has no room for them.
 func (r *restore) create(ctx context.Context, t *target) error {
 	if t.creation == nil {
 		return nil
 	}
-	return alter(ctx, r.client, t.creation)
+	err := alter(ctx, r.client, t.creation.CloneVT())
+	if create := t.creation.GetCreateTable(); errors.Is(err, client.ErrInvalid) && create.Replicas > api.DefaultReplicas {
+		create.Replicas, t.noRoom = 0, err
+		return alter(ctx, r.client, t.creation)
+	}
+	return err
 }
 
 func (r *restore) find(ctx context.Context, t *target) (*api.Table, error) {

@@ -504,3 +504,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
 - [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
+- [`import` gave an email to a line that came too early, and put lines twice after a new index](bug-import-forgets-its-runs.md)
+- [`import` took the end of a file that was being copied again for the end of its input](bug-import-of-a-changing-file.md)
+- [One odd line let a quote swallow 500 rows, and CR CR LF left a CR in each email](bug-csv-odd-lines-and-line-ends.md)
+- [A table of five replicas could not be restored into zones of 3, 1 and 1 nodes](bug-restore-into-uneven-zones.md)

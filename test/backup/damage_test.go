@@ -91,7 +91,7 @@ func fewerNodes(r rig) {
 	}
 	r.check(m.Save(r.Context(), p.place))
 	restored, err := backup.Restore(r.Context(), r.Client, p.place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "few"})
-	if err != nil || !strings.Contains(fmt.Sprint(restored.Warnings), "had 5 replicas") {
+	if err != nil || !strings.Contains(fmt.Sprint(restored.Warnings), "had 5 replicas, for which this cluster has no room (invalid: 5 replicas need") {
 		r.Errorf("the restore gave %q and %v", restored.Warnings, err)
 	}
 }

@@ -476,7 +476,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
-- [A restore revived a key that a program had revoked (open)](bug-restore-revives-a-programs-revocation.md)
+- [A restore revived a key that a program had revoked (a remainder is open)](bug-restore-revives-a-programs-revocation.md)
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
@@ -498,7 +498,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
 - [An import's retries and single writes went round its window](bug-retries-go-round-the-window.md)
 - [Any reader could set or push out a consumer's lag](bug-reader-hides-anothers-lag.md)
-- [Three losses that storage still has (open)](left-in-storage.md)
+- [Damage to a log's last second passed for a torn write](bug-last-second-of-a-log.md)
+- [Losses that storage still has (open)](left-in-storage.md)
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)
 - [SIGHUP ended a node without a word](bug-hang-up.md)
 - [Right ids were refused after a restart, if half of the clocks were slow](bug-peers-vote-has-no-dispute.md)
@@ -514,3 +515,10 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A scan's cursor outlived the normalization of its index](bug-scan-cursor-outlives-a-normalization.md)
 - [The simulated operator gave up a node that was only stopped](bug-simulated-operator-gives-up-a-stopped-node.md)
 - [A page's lag can be unknown (open)](bug-lag-can-be-unknown.md)
+- [`import` gave an email to a line that came too early, and put lines twice after a new index](bug-import-forgets-its-runs.md)
+- [`import` took the end of a file that was being copied again for the end of its input](bug-import-of-a-changing-file.md)
+- [One odd line let a quote swallow 500 rows, and CR CR LF left a CR in each email](bug-csv-odd-lines-and-line-ends.md)
+- [A table of five replicas could not be restored into zones of 3, 1 and 1 nodes](bug-restore-into-uneven-zones.md)
+- [Revocations side by side were missing from the operator's list](bug-revocations-side-by-side.md)
+- [`scan` of an index lacked or repeated a moving record](bug-scan-command-joins-an-indexs-pages.md)
+- [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)

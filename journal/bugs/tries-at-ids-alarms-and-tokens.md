@@ -35,3 +35,14 @@ bounded size does that for every set of names. A summary, such as the highest dr
 
 To keep only the name of such a table is not safe either: a restore of directories can undo the drop, and only the positions
 then show a lost write. This is reasoning, and nothing was built. `TestASessionsTokenDoesNotGrowWithDroppedTables` is expected to fail.
+
+## What else is left of rights and floods
+
+These are arguments, and nothing was built for them.
+
+| Limit | Why it stays |
+|---|---|
+| A flood of handshakes ends one from its own address. | Until its handshake is over, a caller has shown only its address and a greeting, and the flood's are the same. With bounded room, some must be ended or not let in. |
+| A hundred busy keys can have one try of another refused. | Equal shares of bounded memory are smaller than the largest call once there are enough keys. [Turns and loans](bug-work-beside-many-keys.md) let the retry through. |
+| A node's certificate can forge writes. | Any node may lead any shard, and its followers take its log as it comes. To doubt it, each caller would have to sign its writes, which is a new protocol. |
+| The audit log is lost with its disk, and only counts a flood's refusals. | A give-up must be recorded while the catalog is down, so to replicate the log is a new service. To write each refusal would let strangers fill the disk. |

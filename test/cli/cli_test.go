@@ -57,7 +57,7 @@ func TestCommands(t *testing.T) {
 	for name, scenario := range map[string]func(shell){
 		"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable,
 		"transfer": transfer, "killedImport": killedImport, "importOnAFullDisk": importOnAFullDisk,
-		"messages": messages, "reshard": reshard, "lists": lists,
+		"messages": messages, "reshard": reshard, "lists": lists, "sparse": sparse,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newShell(t, cluster)) })
 	}
@@ -94,6 +94,22 @@ func records(s shell) {
 	s.fails("table drop notes", `add --yes`)
 	s.ok("table drop notes --yes", `Dropped`)
 	s.fails("get notes id=2", `no table "notes"`)
+}
+
+// A row could move into a page that a command had passed over, and then be missing from what looks like the whole answer.
+func sparse(s shell) {
+	var lines []byte
+	for id := range 5000 {
+		lines = fmt.Appendf(lines, "{\"id\":%d,\"m\":1}\n", id)
+	}
+	if err := os.WriteFile(filepath.Join(s.dir, "rows.jsonl"), lines, 0o600); err != nil {
+		s.Fatal(err)
+	}
+	s.ok("table create sparse --shards 1", ``)
+	s.ok("import sparse rows.jsonl", ``)
+	s.ok("index create sparse by_m --partition m --shards 1", `ready`)
+	s.ok("query sparse by_m m=1 --filter vip=true", `0 rows.*stopped early; for more`)
+	s.ok("scan sparse by_m --filter vip=true", `0 rows.*stopped early; for more`)
 }
 
 func messages(s shell) {

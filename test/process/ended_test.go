@@ -2,7 +2,11 @@ package process
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/pem"
+	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -15,6 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (s *secured) codeOfKey(node int, key string) int {
@@ -27,7 +32,7 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	s, _ := startApart(t, local.Config{})
 	alice, serial := s.newAdmin(t, "alice")
 	operator, backups := s.copyAuthority(t), t.TempDir()
-	lent := s.cli(t, "api-key", "create", "lent", "*:read")
+	lent, unnoted := s.cli(t, "api-key", "create", "lent", "*:read"), s.cli(t, "api-key", "create", "unnoted", "*:read")
 	leaked, good := s.cli(t, "api-key", "create", "leaked", "*:admin"), s.cli(t, "api-key", "create", "good", "*:read")
 	for i := range s.Nodes() {
 		eventually(t, "the keys to work", func() bool { return s.codeOfKey(i, good) == http.StatusOK })
@@ -42,6 +47,7 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	}
 	_, err := s.client(t, leaked).Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "lent"}})
 	must(t, err)
+	s.revokeAtAMachineThatIsLost(t, leaked, "unnoted", unnoted)
 	s.cli(t, "api-key", "revoke", "leaked", "--certs", operator)
 	s.cli(t, "certs", "revoke", serial, "--certs", operator)
 
@@ -71,6 +77,27 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	staysRevoked()
 	if s.codeOfKey(0, lent) != http.StatusUnauthorized {
 		t.Error("the key that a program revoked is not denied")
+	}
+	var revived error
+	if s.codeOfKey(0, unnoted) != http.StatusUnauthorized {
+		revived = errors.New("it is not denied")
+	}
+	xfail.Known(t, "a restore to new machines revives a key that a program revoked", revived)
+}
+
+// revokeAtAMachineThatIsLost revokes a key by the API, and removes the machine's note of that.
+func (s *secured) revokeAtAMachineThatIsLost(t *testing.T, admin, name, secret string) {
+	c := s.client(t, admin)
+	before, err := c.Catalog(t.Context())
+	must(t, err)
+	_, err = c.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: name}})
+	must(t, err)
+	state := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(os.Getenv("HOME"), ".local", "state"))
+	for _, key := range before.ApiKeys {
+		if key.Name == name {
+			note := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, before.Cluster, key.Id, auth.Hash(secret))))
+			must(t, os.Remove(filepath.Join(state, "ledgerline-revoked", note)))
+		}
 	}
 }
 

@@ -23,7 +23,10 @@ type export struct {
 	// divides says that the pull may end inside a commit.
 	divides bool
 	lsn     api.LSN
-	pulled  *wire.Pulled
+	// trailBytes is how much of the trail goes along, and fenced says that writes are waiting.
+	trailBytes int
+	fenced     bool
+	pulled     *wire.Pulled
 }
 
 // read goes through the dirty log first, and leaves the rows from the cursor on to the scan, which will find them no older.
@@ -40,7 +43,8 @@ func (e *export) read(space kv.Reader) {
 	if to.Behind++; !behind {
 		to.Behind = 0
 	}
-	trail.Rows(trailPrefix).Bequeath(space, e.pulled, func(key []byte) bool { return e.wants(append([]byte{recordPrefix}, key...)) })
+	isChilds := func(key []byte) bool { return e.wants(append([]byte{recordPrefix}, key...)) }
+	trail.Rows(trailPrefix).Bequeath(space, e.pulled, e.trailBytes, e.fenced, isChilds)
 }
 
 func (e *export) wants(key []byte) bool {

@@ -21,6 +21,8 @@ const (
 	// A child applies a pull in one go, so it is small enough not to hold up a lane.
 	defaultPullRows = 1024
 	maxPullBytes    = 128 << 10
+	// A round brings so much of all the parents' trails together. Those are only appended, which takes little time.
+	roundTrailBytes = 512 << 10
 	// pullCopies is how many times over a parent holds the rows of a pull: as they are read, and as they are sent.
 	pullCopies = 2
 	// The pulls of a child that stays behind double in size after every few, up to a bound on the bytes from all its parents.
@@ -98,6 +100,7 @@ func (p *parent) answerPull(req *shard.Request) {
 		e := &export{
 			table: l.table, first: span.First, last: span.Last, rows: rows, bytes: maxPullBytes,
 			divides: l.hasFormat5(), lsn: l.state.Lsn, pulled: &wire.Pulled{To: to},
+			trailBytes: max(roundTrailBytes/len(step.Parents), maxPullBytes/2), fenced: l.fencing,
 		}
 		doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings)
 		if l.term.Now() < p.paces[req.From.Shard].brakeEnds { // With small pulls it would fall behind again at once.
@@ -106,7 +109,7 @@ func (p *parent) answerPull(req *shard.Request) {
 		if doublings > 0 {
 			e.rows, e.bytes = e.rows<<doublings, min(e.bytes<<doublings, e.bytes<<maxPullDoublings/len(step.Parents))
 		}
-		if !req.Reserve(l.term.Rand(), pullCopies*e.bytes) {
+		if !req.Reserve(l.term.Rand(), pullCopies*(e.bytes+min(e.trailBytes, int(l.state.TrailEnd)))) {
 			return
 		}
 		final := p.final()

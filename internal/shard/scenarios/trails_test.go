@@ -2,12 +2,15 @@ package scenarios
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -83,4 +86,32 @@ func TestALostTransactionIsNamedAfterSplitsAndMerges(t *testing.T) {
 		named := slices.Concat(found.Partial, found.Untold)
 		s.expect(err == nil && len(named) == 1 && len(named[0].Writes) == 2, "it names %d transactions, and ends with %v", len(named), err)
 	}
+}
+
+func TestASplitMakesNoRoundBehindItsFenceForATrail(t *testing.T) {
+	s := begin(t)
+	parent, long := s.home("ann"), strings.Repeat("x", 900)
+	var writes []*api.WriteRequest
+	for i := 0; len(writes) < 40; i++ {
+		if id := fmt.Sprint(long, i); s.home(id) == parent {
+			writes = append(writes, addOne(id))
+		}
+	}
+	r := s.split("ann").catchesUp()
+	held := s.Hold(of(parent, sent(pull)))
+	s.Run(time.Second)
+	for i := range 60 {
+		s.transact("bob", uint64(i+1), append([]*api.WriteRequest{addOne("bob")}, writes...)...).succeeds()
+	}
+	r.cutsOver().Run(tick)
+	needless := 0
+	s.Hold(func(step *shardtest.Step) bool {
+		if p := step.Reply.GetPulled(); p.GetMore() && p.To.Scanned && p.To.Behind == 0 {
+			needless++
+		}
+		return false
+	})
+	held.Release()
+	s.put("ann", `"n":1`).succeeds()
+	s.expect(needless == 0, "a child that had all rows was told to pull again")
 }

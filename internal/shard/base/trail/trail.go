@@ -66,13 +66,17 @@ func (r Rows) Append(space kv.Space, end uint64, entry *api.TrailEntry) uint64 {
 
 // Read returns a page of a trail.
 func (r Rows) Read(space kv.Reader, from uint64) *api.TrailReply {
+	return r.read(space, from, pageBytes)
+}
+
+func (r Rows) read(space kv.Reader, from uint64, bytes int) *api.TrailReply {
 	page, size := &api.TrailReply{Next: from}, 0
 	space.Scan(r.key(from), []byte{byte(r) + 1}, false, func(key, value []byte) bool {
 		at, entry := binary.BigEndian.Uint64(key[1:]), &api.TrailEntry{}
 		wire.MustDecode(entry, slices.Clone(value))
 		page.Trimmed = page.Trimmed || at != page.Next
 		page.Entries, page.Next, size = append(page.Entries, entry), at+uint64(len(value)), size+len(value)
-		return size < pageBytes
+		return size < bytes
 	})
 	return page
 }

@@ -2,6 +2,11 @@
 version: 2
 project_name: ledgerline
 
+before:
+  hooks:
+    - rm -rf .data/manual
+    - go run ./tools/manual .data/manual
+
 builds:
   - main: ./cmd/ledgerline
     env: [CGO_ENABLED=0]
@@ -13,7 +18,7 @@ builds:
     mod_timestamp: "{{ .CommitTimestamp }}"
 
 archives:
-  - files: [LICENSE, README.md, CHANGELOG.md, docs/*, deploy/*.*]
+  - files: [{src: .data/manual, dst: .}]
 
 nfpms:
   - formats: [deb]
@@ -25,7 +30,7 @@ nfpms:
     contents:
       - {src: deploy/ledgerline.service, dst: /usr/lib/systemd/system/ledgerline.service}
       - {src: deploy/node.yaml, dst: /etc/ledgerline/node.yaml, type: config|noreplace}
-      - {src: docs/*.md, dst: /usr/share/doc/ledgerline/}
+      - {src: .data/manual, dst: /usr/share/doc/ledgerline, type: tree}
       - {src: LICENSE, dst: /usr/share/doc/ledgerline/copyright}
     scripts:
       postinstall: deploy/debian/postinst

@@ -3,6 +3,7 @@ package test
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"strconv"
@@ -12,11 +13,11 @@ import (
 
 var repository = os.DirFS("..")
 
-// filesEndingIn returns the text of each such file of the repository, by its path.
-func filesEndingIn(t *testing.T, suffix string) map[string]string {
+// filesEndingIn returns the text of each such file, by its path.
+func filesEndingIn(t *testing.T, tree fs.FS, suffix string) map[string]string {
 	t.Helper()
 	files := map[string]string{}
-	err := fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -25,7 +26,7 @@ func filesEndingIn(t *testing.T, suffix string) map[string]string {
 		case entry.IsDir() || !strings.HasSuffix(name, suffix):
 			return nil
 		}
-		text, err := fs.ReadFile(repository, name)
+		text, err := fs.ReadFile(tree, name)
 		files[name] = string(text)
 		return err
 	})
@@ -39,12 +40,12 @@ func TestEveryTestThatADocumentNamesExists(t *testing.T) {
 	const name = `((?:Test|Fuzz|Benchmark)[A-Z]\w*)`
 	declared, named := regexp.MustCompile(`(?m)^func `+name), regexp.MustCompile(`\b`+name)
 	exists := map[string]bool{}
-	for _, code := range filesEndingIn(t, "_test.go") {
+	for _, code := range filesEndingIn(t, repository, "_test.go") {
 		for _, test := range declared.FindAllStringSubmatch(code, -1) {
 			exists[test[1]] = true
 		}
 	}
-	for document, text := range filesEndingIn(t, ".md") {
+	for document, text := range filesEndingIn(t, repository, ".md") {
 		for _, test := range named.FindAllString(text, -1) {
 			if !exists[test] {
 				t.Errorf("%s names %s, which does not exist", document, test)
@@ -73,9 +74,19 @@ func anchorsOf(text string) map[string]bool {
 	return anchors
 }
 
-func TestEveryLinkBetweenDocumentsResolves(t *testing.T) {
+func TestEveryLinkBetweenDocumentsResolves(t *testing.T) { checkLinks(t, repository) }
+
+func TestEveryLinkInThePackagedGuidesResolves(t *testing.T) {
+	dir := t.TempDir()
+	if output, err := exec.CommandContext(t.Context(), "go", "run", "-C", "../tools", "./manual", "..", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	checkLinks(t, os.DirFS(dir))
+}
+
+func checkLinks(t *testing.T, tree fs.FS) {
 	relativeLink := regexp.MustCompile(`\]\(([^):\s]+)\)`)
-	documents := filesEndingIn(t, ".md")
+	documents := filesEndingIn(t, tree, ".md")
 	for document, text := range documents {
 		prose := inline.ReplaceAllString(fenced.ReplaceAllString(text, ""), "")
 		for _, link := range relativeLink.FindAllStringSubmatch(prose, -1) {
@@ -84,7 +95,7 @@ func TestEveryLinkBetweenDocumentsResolves(t *testing.T) {
 			if file != "" {
 				target = path.Join(path.Dir(document), file)
 			}
-			if _, err := fs.Stat(repository, target); err != nil {
+			if _, err := fs.Stat(tree, target); err != nil {
 				t.Errorf("%s links to %s, which does not exist", document, link[1])
 			} else if anchor != "" && !anchorsOf(documents[target])[anchor] {
 				t.Errorf("%s links to %s, which has no such heading", document, link[1])

@@ -28,32 +28,31 @@ curl() {
 ledgerline() { "$PROGRAM" "$@" --timeout 30s; }
 `
 
+// A reader pastes one guide after another into the same cluster, so no two may define a table differently.
 func TestTheCommandsInTheDocumentsWork(t *testing.T) {
-	// Each document's commands must print this, on a new cluster.
-	for document, want := range map[string]string{
-		"README.md":            `"rows":[{"record":{"id":1,"email":"ada@example.com"}`,
-		"docs/api.md":          `"rows":[{"record":{"id":1,"joined":2026`,
-		"docs/modelling.md":    `"credit":30`,
-		"docs/transactions.md": `"record":{"sku":"pen","left":0}`,
+	cluster := localtest.Start(t, local.Config{})
+	url, s := cluster.URL(cluster.Nodes()[0]), newShell(t, cluster)
+	ours := strings.NewReplacer("127.0.0.1:7101", url, "localhost:7101", url, "bin/ledgerline", "ledgerline", "ledgerline watch", "ledgerline watch --exit")
+	for _, guide := range []struct{ file, prints string }{
+		{"README.md", `"rows":[{"record":{"id":1,"email":"ada@example.com"}`},
+		{"docs/transactions.md", `"record":{"sku":"pen","left":0}`},
+		{"docs/api.md", `"rows":[{"record":{"id":1,"joined":2026`},
+		{"docs/modelling.md", `"credit":30`},
+		{"docs/change-feed.md", `"changes":[{"key":{"id":1}`},
 	} {
-		t.Run(filepath.Base(document), func(t *testing.T) {
-			text, err := os.ReadFile(filepath.Join("..", "..", document))
-			if err != nil {
-				t.Fatal(err)
-			}
-			var script strings.Builder
-			for _, block := range shellBlock.FindAllSubmatch(text, -1) {
-				script.Write(setUpLine.ReplaceAll(block[1], nil))
-			}
-			cluster := localtest.Start(t, local.Config{})
-			url, s := cluster.URL(cluster.Nodes()[0]), newShell(t, cluster)
-			ours := strings.NewReplacer("127.0.0.1:7101", url, "localhost:7101", url, "bin/ledgerline", "ledgerline")
-			cmd := exec.CommandContext(t.Context(), "bash", "-c", documentPrelude+ours.Replace(script.String()))
-			cmd.Dir = s.dir
-			cmd.Env = append(os.Environ(), "LEDGERLINE_ADDR="+s.addresses, "PROGRAM="+localtest.Binary(t))
-			if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), want) {
-				t.Fatalf("%v\n%s\nwant: %s", err, out, want)
-			}
-		})
+		text, err := os.ReadFile(filepath.Join("..", "..", guide.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var script strings.Builder
+		for _, block := range shellBlock.FindAllSubmatch(text, -1) {
+			script.Write(setUpLine.ReplaceAll(block[1], nil))
+		}
+		cmd := exec.CommandContext(t.Context(), "bash", "-c", documentPrelude+ours.Replace(script.String()))
+		cmd.Dir = s.dir
+		cmd.Env = append(os.Environ(), "LEDGERLINE_ADDR="+s.addresses, "PROGRAM="+localtest.Binary(t))
+		if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), guide.prints) {
+			t.Errorf("%s: %v\n%s\nwant: %s", guide.file, err, out, guide.prints)
+		}
 	}
 }

@@ -16,8 +16,9 @@ func initCommand() *cobra.Command {
 be running already. The cluster begins as soon as all the founders in --peers are up.
 Nothing else begins one, so a node that loses its disk waits for its cluster.
 
-It is safe to repeat. A directory that belongs to a cluster is left alone, and a node
-that can see a cluster joins that one instead.`,
+A directory that belongs to a cluster is left alone, and a node that can see a cluster
+joins that one instead. But if all founders have empty disks and no other member is in
+reach, this begins a second cluster. So keep it out of scripts that run at every start.`,
 		Example: `  sudo -u ledgerline ledgerline init /var/lib/ledgerline`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -25,7 +25,8 @@ its writes of a transaction while others keep theirs. This lists each such trans
 with its request id and its keys, and changes nothing.
 
 Run it soon. A shard remembers only about its last 100,000 transactions, and none from
-before it was made by a split or a merge. The list then says from when on it is complete.`,
+before data format 5. The list then says from when on it is complete. If the shard that
+lost a transaction has since been split or merged, only --unknown lists it.`,
 		Example: "  ledgerline partial-transactions --json",
 		Args:    cobra.NoArgs,
 	}

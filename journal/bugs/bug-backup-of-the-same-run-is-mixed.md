@@ -1,6 +1,6 @@
 # A backup of the same run was mixed with later files, and adopted
 
-**Found by** the test of this round's fixes. With no restart since the backup, and a clean stop, [the check for mixtures](bug-backup-mixed-with-later-files.md) found nothing, and no shard served.
+**Found by** the test of the fixes. With no restart since the backup, and a clean stop, [the check for mixtures](bug-backup-mixed-with-later-files.md) found nothing, and no shard served.
 
 **Cause.** The engine's marker was the same, and the stop had deleted the later watermark's note.
 

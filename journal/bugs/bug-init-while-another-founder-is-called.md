@@ -1,6 +1,6 @@
 # `init` began a second cluster while the first was calling another founder
 
-**Found by** the test of this round's fixes. Both founders had new names, and the first a new address too. The second logged the cluster's calls, and still became a founder of another.
+**Found by** the test of the fixes. Both founders had new names, and the first a new address too. The second logged the cluster's calls, and still became a founder of another.
 
 **Cause.** Only the node that was called knew of the call.
 

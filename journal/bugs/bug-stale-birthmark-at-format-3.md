@@ -1,6 +1,6 @@
 # A copy of format 3 with a stale birthmark became the cluster
 
-**Found by** the test of this round's fixes. Nodes had tried the new program and gone back. A later restore in place then denied 20 of 40 confirmed records.
+**Found by** the test of the fixes. Nodes had tried the new program and gone back. A later restore in place then denied 20 of 40 confirmed records.
 
 **Cause.** The old program never renews the birthmark that the trial had left, so it still fitted.
 

@@ -41,3 +41,6 @@ and an unconfirmed read. So chaos shows that the whole program fits together, an
 **A change log of a few kilobytes is no test of progress.** To see rebuilds under faults we ran 300 shards with 2 KiB and with
 8 KiB. That found a real bug, but the log then holds only seconds, and indexes fell off it about as fast as they were rebuilt, so all
 four runs failed for answering too little. With 20 shards and 16 KiB, indexes are rebuilt and the runs pass.
+
+Chaos seeds below 10,000 in the journal were drawn without the faults `cut-clients`, `cut-pair` and `ragged-heal`. To repeat
+such a run, name all the other faults.

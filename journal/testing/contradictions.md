@@ -1,11 +1,11 @@
-# Where the documents of 0.1.0 contradicted the brief, or each other
+# Where the documents of 0.1.0 contradicted the requirements, or each other
 
 The reader who listed the promises found 21 such places.
 
 | What differed | What we did |
 |---|---|
 | An outdated lookup and a kept reservation were listed as bugs. | Both were false alarms of the simulation, and are gone from the list. |
-| The README left out that the brief's scale is unmet, and that large entries break the 2 s. | It says both under "Known issues". |
+| The README left out that Quillmart's scale is unmet, and that large entries break the 2 s. | It says both under "Known issues". |
 | A token holds for one page, though a session promised "every query". A query may also be `unavailable`. | The session's comment now says so. The product is unchanged, and the walk is a known issue. |
 | The lag may be `null`. | P5 now says so. An index shard that has not heard from a source has no true number to give. |
 | Values are spread only within a limit. | The guide to modelling links the limit, which stays. |

@@ -24,7 +24,7 @@ We tried to undo each weakening, without making CI flaky or much longer. [Someon
 | F15 | Runs were repeated until they held. | That cannot be undone. The one outside run for this page, seed 9 with `--losses`, held at once on three CPUs: 186,691 calls. |
 | F16 | Checks were not finished. | **Stays.** See F4. The long runs belong in [checks](checks.md). With the stricter rules above, 1,200 schedules from seed 9400000 passed. |
 | F17 | Skipped tests passed. | **Undone.** With `CI` set they fail (`internal/sys/needs`), and `.ci/run` installs `ip` too. Tests that need two CPUs or glibc, which play no fault, may still skip. |
-| F18 | The promises are narrower than the brief. | **Not a matter of tests,** and unchanged here. |
+| F18 | The promises are narrower than the requirements. | **Not a matter of tests,** and unchanged here. |
 
 ## The failures
 

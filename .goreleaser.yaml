@@ -5,7 +5,7 @@ project_name: ledgerline
 before:
   hooks:
     - rm -rf .data/manual
-    - go run ./tools/manual .data/manual
+    - go run -C tools ./manual .. ../.data/manual
 
 builds:
   - main: ./cmd/ledgerline

@@ -16,12 +16,10 @@ left. ` + "`ledgerline status`" + ` gives this command when a shard needs it, in
 
 A machine that has rebooted cannot tell whether its disk is the latest, so it asks
 the others. It waits if one has only just gone, or if one is missing after they
-have rebooted together. So does a shard that has lost a
-node while another was long absent. If the disks that are left are those that the
+have rebooted together. So does a shard that has lost a node while another was long
+absent. Nodes that were stopped or paused together for over ten seconds wait likewise
+for a missing member of the catalog. If the disks that are left are those that the
 nodes stopped with, and undamaged, giving up the missing node loses nothing.
-
-Nodes that were stopped or paused together for over ten seconds wait likewise for a
-missing member of the catalog, which may have given them up meanwhile.
 
 Or a shard has lost most of its copies. It then goes on with the best that is left.
 Indexes that no longer agree with their tables are rebuilt.

@@ -67,7 +67,7 @@ class Tools(unittest.TestCase):
         aws(
             "create-table",
             "--table-name",
-            "accounts",
+            "users",
             "--billing-mode",
             "PAY_PER_REQUEST",
             "--attribute-definitions",
@@ -84,7 +84,7 @@ class Tools(unittest.TestCase):
             aws(
                 "put-item",
                 "--table-name",
-                "accounts",
+                "users",
                 "--item",
                 '{"id": {"S": "ann"}, "email": {"S": "ann@example.com"}}',
             ),
@@ -95,7 +95,7 @@ class Tools(unittest.TestCase):
             aws(
                 "put-item",
                 "--table-name",
-                "accounts",
+                "users",
                 "--item",
                 '{"id": {"S": "bob"}, "email": {"S": "ann@example.com"}}',
             ),
@@ -103,7 +103,7 @@ class Tools(unittest.TestCase):
         found = aws(
             "query",
             "--table-name",
-            "accounts",
+            "users",
             "--index-name",
             "by_email",
             "--consistent-read",
@@ -113,7 +113,7 @@ class Tools(unittest.TestCase):
             '{":e": {"S": "ann@example.com"}}',
         )
         self.assertEqual([item["id"] for item in found["Items"]], [{"S": "ann"}])
-        self.assertEqual(aws("execute-statement", "--statement", "SELECT * FROM accounts")["Items"], found["Items"])
+        self.assertEqual(aws("execute-statement", "--statement", "SELECT * FROM users")["Items"], found["Items"])
 
     def test_a_table_through_its_life(self):
         table = boto3.resource("dynamodb", endpoint_url=URL).create_table(

@@ -306,6 +306,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
 - [Copies from before the upgrade became the cluster](bug-copy-from-before-the-upgrade.md)
 - [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
+- [One damaged birthmark and a power cut needed an operator](bug-one-damaged-birthmark.md)
+- [Copies to a slow node held up those to all others](bug-slow-copy-holds-up-others.md)
+- [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A give-up left half of each transaction, and named none](bug-half-a-transaction-unnamed.md)
@@ -440,6 +443,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A new shard began without a node that was cut off for three seconds](bug-new-shard-demotes-too-soon.md)
 - [A give-up took nodes that had started after its last probe](bug-give-up-after-its-last-probe.md)
 - [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
+- [Disks from before an undrain go on without that node's writes (open)](bug-restore-from-before-an-undrain.md)
+- [A give-up of most of the catalog had to be repeated](bug-give-up-reaches-no-member.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
@@ -501,3 +506,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A failed condition lacked its item at a split or a failover](bug-failed-condition-lacks-its-item.md)
 - [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
 - [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)
+- [A stream's iterator that had missed nothing was refused after a failover or a split](bug-iterator-refused-after-unchanged-writes-and-a-failover.md)
+- [A sign-up was refused just after its unique index had been rebuilt](bug-sign-up-refused-after-a-rebuild-was-ready.md)
+- [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
+- [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)
+- [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)

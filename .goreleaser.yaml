@@ -5,7 +5,7 @@ project_name: ledgerline
 before:
   hooks:
     - rm -rf .data/manual
-    - go run -C tools ./manual .. ../.data/manual
+    - go run ./deploy/manual . .data/manual
 
 builds:
   - main: ./cmd/ledgerline

@@ -78,7 +78,7 @@ func TestEveryLinkBetweenDocumentsResolves(t *testing.T) { checkLinks(t, reposit
 
 func TestEveryLinkInThePackagedGuidesResolves(t *testing.T) {
 	dir := t.TempDir()
-	if output, err := exec.CommandContext(t.Context(), "go", "run", "-C", "../tools", "./manual", "..", dir).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "run", "../deploy/manual", "..", dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	checkLinks(t, os.DirFS(dir))

@@ -519,3 +519,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Revocations side by side were missing from the operator's list](bug-revocations-side-by-side.md)
 - [`scan` of an index lacked or repeated a moving record](bug-scan-command-joins-an-indexs-pages.md)
 - [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)
+- [The count of a spread value had reopened orders twice](bug-count-doubles-a-reopened-order.md)

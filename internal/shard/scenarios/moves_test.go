@@ -64,6 +64,28 @@ func TestOneReplyHasEachOrderThatAlwaysMatchedOnce(t *testing.T) {
 	}
 }
 
+func TestATotalCountsAnOrderOnceThatReturnsIntoAnotherBucket(t *testing.T) {
+	const rows = 200
+	s := begin(t)
+	orders := s.ready(fourShards())
+	for i := range rows {
+		s.open(fmt.Sprint(i), i).succeeds()
+	}
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	others := s.Hold(sent(bucketRead))
+	total := orders.query(&api.QueryRequest{Count: true, Total: true})
+	s.Run(50 * time.Millisecond)
+	for i := range 20 {
+		s.closeOrder(fmt.Sprint(i)).succeeds()
+		s.open(fmt.Sprint(i), i).succeeds()
+	}
+	s.Run(100 * time.Millisecond)
+	others.Release()
+	got := total.succeeds().reply.GetQuery()
+	s.expect(got.Count >= rows-20 && got.Count <= rows, "the total is %v, of %d rows", got, rows)
+}
+
 // The first reading ends before Bob's order, and none of its rows passes the filter. So the page needs a second one.
 func TestASecondReadingFindsARowThatHasMovedIntoTheFirstOnesRange(t *testing.T) {
 	const others, gift = 600, `"merchant":1,"open":true,"at":%d,"note":"gift"`

@@ -21,6 +21,8 @@ type plan struct {
 	laterTable bool // see token.Demand
 	// Past these sizes a page, and a round of checks, take no further row.
 	pageBytes, roundBytes int
+	// salt is 0 unless this is one bucket's part of a total.
+	salt uint64
 }
 
 func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ plan, refusal *api.Error) {

@@ -276,7 +276,7 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 // serveBucket answers with this shard's part of a spread value's page.
 func (s *Server) serveBucket(req *shard.Request, p plan) {
 	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), p.pageBytes)
-	p.roundBytes = max(p.pageBytes, sharedRoundBytes)
+	p.roundBytes, p.salt = max(p.pageBytes, sharedRoundBytes), req.GetBucket().Salt
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
 			bucket := part.asBucket()

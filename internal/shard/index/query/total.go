@@ -1,6 +1,8 @@
 package query
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -17,6 +19,8 @@ import (
 type total struct {
 	lo, hi []byte // what is left of the range
 	count  uint64
+	// digests are those of the counted rows, if the plan has a salt.
+	digests []uint64
 	// removed has the entries that were removed from there since the last reading.
 	removed []candidate
 }
@@ -47,12 +51,15 @@ func (sc *scan) readStretch() {
 // countOn follows a round. The last quarter of the time is left for the answer that there was too little.
 func (sc *scan) countOn() {
 	t, env := sc.total, sc.server.env
+	if sc.plan.salt != 0 {
+		sc.noteDigests()
+	}
 	t.count, sc.found = t.count+uint64(len(sc.found)), sc.found[:0]
 	switch {
 	case len(sc.pending) == 0 && sc.readTo == nil:
 		sc.total = nil
-		sc.done(page{count: t.count, lag: sc.lag})
-	case env.Now() > (sc.halfTime+sc.req.Deadline)/2 || sc.req.Abandoned():
+		sc.done(page{count: t.count, digests: t.digests, lag: sc.lag})
+	case env.Now() > (sc.halfTime+sc.req.Deadline)/2 || sc.req.Abandoned() || len(t.digests)*digestBytes > sc.plan.pageBytes:
 		sc.total = nil
 		sc.done(page{stoppedEarly: true, lag: sc.lag})
 	case len(sc.pending) > 0:
@@ -97,14 +104,29 @@ func (s *Server) dropEndedTotals() {
 	s.totals = slices.DeleteFunc(s.totals, func(sc *scan) bool { return sc.total == nil || sc.req.Answered() })
 }
 
-// sum adds up the parts of a spread value's total. An entry stays in its bucket for as long as its value does.
+const digestBytes = 8
+
+// noteDigests is for the rows of a round. The salt is drawn for each total, so nobody can choose keys with the same digest.
+func (sc *scan) noteDigests() {
+	salted := binary.BigEndian.AppendUint64(nil, sc.plan.salt)
+	for _, row := range sc.found {
+		salted = append(salted[:8], sc.plan.RowID(row.Key, row.RecordAt)...)
+		digest := sha256.Sum256(salted)
+		sc.total.digests = append(sc.total.digests, binary.BigEndian.Uint64(digest[:]))
+	}
+	sc.metBytes += len(sc.found) * digestBytes
+}
+
+// sum counts the records in the parts of a spread value's total. One that has left the value and returned may be in two.
 func sum(parts []page) (all page) {
+	var digests []uint64
 	for _, part := range parts {
-		all.count, all.lag = all.count+part.count, max(all.lag, part.lag)
+		digests, all.lag = append(digests, part.digests...), max(all.lag, part.lag)
 		all.stoppedEarly = all.stoppedEarly || part.stoppedEarly
 	}
-	if all.stoppedEarly {
-		all.count = 0
+	if !all.stoppedEarly {
+		slices.Sort(digests)
+		all.count = uint64(len(slices.Compact(digests)))
 	}
 	return all
 }

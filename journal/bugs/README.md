@@ -512,6 +512,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
 - [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
+- [A scan's cursor outlived the normalization of its index](bug-scan-cursor-outlives-a-normalization.md)
+- [The simulated operator gave up a node that was only stopped](bug-simulated-operator-gives-up-a-stopped-node.md)
+- [A page's lag can be unknown (open)](bug-lag-can-be-unknown.md)
 - [`import` gave an email to a line that came too early, and put lines twice after a new index](bug-import-forgets-its-runs.md)
 - [`import` took the end of a file that was being copied again for the end of its input](bug-import-of-a-changing-file.md)
 - [One odd line let a quote swallow 500 rows, and CR CR LF left a CR in each email](bug-csv-odd-lines-and-line-ends.md)

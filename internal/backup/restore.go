@@ -73,6 +73,8 @@ type restore struct {
 	store  store.Store
 	atUs   int64
 	result Restored
+	// era is as in api.FinishRestore, and nil before data format 5.
+	era *uint64
 }
 
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
@@ -88,10 +90,29 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 	}
 	r := &restore{RestoreOptions: options, client: c, store: s}
 	targets, err := r.loadAll(ctx)
-	if err == nil {
-		err = sideBySide(ctx, targets, r.createIndexes)
-	}
 	if err != nil {
+		return Restored{}, err
+	}
+	// A power cut or a set-back begins a new era, in which the tables must be found whole again.
+	var failure error
+	for {
+		view, err := readCatalog(ctx, r.client)
+		if err != nil || failure != nil && view.History().CatalogEra() == *r.era {
+			return Restored{}, cmp.Or(failure, err)
+		}
+		if !version.Lacks(view.Format, version.Format5) {
+			r.era = new(view.History().CatalogEra())
+		}
+		restored, err := r.serve(ctx, targets)
+		if failure = err; r.era == nil || !errors.Is(err, client.ErrConditionFailed) {
+			return restored, err
+		}
+	}
+}
+
+// serve gives the loaded tables their indexes, and lets them serve if they are whole.
+func (r *restore) serve(ctx context.Context, targets []*target) (Restored, error) {
+	if err := sideBySide(ctx, targets, r.createIndexes); err != nil {
 		return Restored{}, err
 	}
 	var failures error
@@ -337,7 +358,7 @@ func (r *restore) count(ctx context.Context, table *api.Table) (records int64, _
 func (r *restore) finish(ctx context.Context, t *target) error {
 	d := t.definition
 	finish := &api.FinishRestore{
-		Table: t.name, From: t.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards,
+		Table: t.name, From: t.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards, Era: r.era,
 	}
 	if r.Shards == 0 { // An application may then still repeat the request by which it created the table.
 		finish.CreatedShards = d.CreatedShards

@@ -45,7 +45,7 @@ func TestDoubts(t *testing.T) {
 		"verify beside a prune": verifyBesideAPrune, "failed index": failedIndex, "lost loads": lostLoads,
 		"first release": firstRelease, "two drops": twoDrops, "late manifest": lateManifest,
 		"short file": shortFile, "rotten file": rottenFile, "lost file of a dropped table": lostFileOfADroppedTable, "fewer nodes": fewerNodes,
-		"cut after a drop": cutAfterADrop,
+		"cut after a drop": cutAfterADrop, "finish after a set-back": finishAfterASetBack, "unread lost writes": unreadLostWrites,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}

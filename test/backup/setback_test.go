@@ -1,0 +1,46 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+)
+
+// The cluster is set back after a restore has counted its table's records.
+func finishAfterASetBack(r rig) {
+	create := &api.CreateTable{Name: "again", Key: []string{"id"}, Shards: 1, Origin: &api.Origin{From: "a backup"}}
+	_, err := r.Alter(r.Context(), &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}})
+	r.check(err)
+	finish := func(meanwhile func()) error {
+		catalog, err := r.Catalog(r.Context())
+		r.check(err)
+		finish := &api.FinishRestore{Table: "again", From: "a backup", Era: new(new(topology.View).Apply(catalog).History().CatalogEra())}
+		meanwhile()
+		_, err = r.Alter(r.Context(), &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
+		return err
+	}
+	r.refused(finish(r.copyDisks()), "may have been set back")
+	r.check(finish(func() {}))
+}
+
+// The cluster loses a write that the backup has yet to read. A restore of a moment that had it should have it, or refuse.
+func unreadLostWrites(r rig) {
+	p := r.beginPast()
+	b := r.open(p.place)
+	p.changeAndCut(b)
+	putBack := r.copyDisks()
+	_, err := r.Table("accounts").Put(r.Context(), account{500, "lost@accounts", ""})
+	moment := time.Now()
+	putBack()
+	r.check(errors.Join(err, b.Cut(r.Context())))
+	var broken error
+	if r.restore(p.place, backup.RestoreOptions{At: moment, Tables: []string{"accounts"}, As: "again"}) == nil && r.read("again")[500].ID == 0 {
+		broken = fmt.Errorf("the restore of %v lacks the write", moment)
+	}
+	xfail.Known(r, "a backup does not notice a set-back that loses only writes that it had not read", broken)
+}

@@ -830,6 +830,8 @@ type FinishRestore struct {
 	MinShards uint32           `protobuf:"varint,5,opt,name=min_shards,json=minShards,proto3" json:"min_shards,omitempty"`
 	// Unless 0, that of the table which was backed up.
 	CreatedShards uint32 `protobuf:"varint,6,opt,name=created_shards,json=createdShards,proto3" json:"created_shards,omitempty"`
+	// The catalog's era in which the table was found whole. In another it may have been set back, and this fails.
+	Era           *uint64 `protobuf:"fixed64,7,opt,name=era,proto3,oneof" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +904,13 @@ func (x *FinishRestore) GetMinShards() uint32 {
 func (x *FinishRestore) GetCreatedShards() uint32 {
 	if x != nil {
 		return x.CreatedShards
+	}
+	return 0
+}
+
+func (x *FinishRestore) GetEra() uint64 {
+	if x != nil && x.Era != nil {
+		return *x.Era
 	}
 	return 0
 }
@@ -3027,7 +3036,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12&\n" +
 	"\btable_id\x18\x04 \x01(\rB\v\xca\xf3\x18\aTableIDR\atableId\x12\x1d\n" +
 	"\n" +
-	"new_tables\x18\x05 \x01(\bR\tnewTables\"\xd3\x01\n" +
+	"new_tables\x18\x05 \x01(\bR\tnewTables\"\xf2\x01\n" +
 	"\rFinishRestore\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
@@ -3035,7 +3044,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\achanges\x12\x1d\n" +
 	"\n" +
 	"min_shards\x18\x05 \x01(\rR\tminShards\x12%\n" +
-	"\x0ecreated_shards\x18\x06 \x01(\rR\rcreatedShards\"?\n" +
+	"\x0ecreated_shards\x18\x06 \x01(\rR\rcreatedShards\x12\x15\n" +
+	"\x03era\x18\a \x01(\x06H\x00R\x03era\x88\x01\x01B\x06\n" +
+	"\x04_era\"?\n" +
 	"\vSetReplicas\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"7\n" +
@@ -3397,6 +3408,7 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
 	}
+	file_api_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -331,6 +331,10 @@ func (m *FinishRestore) CloneVT() *FinishRestore {
 	r.Changes = m.Changes.CloneVT()
 	r.MinShards = m.MinShards
 	r.CreatedShards = m.CreatedShards
+	if rhs := m.Era; rhs != nil {
+		tmpVal := *rhs
+		r.Era = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1741,6 +1745,9 @@ func (this *FinishRestore) EqualVT(that *FinishRestore) bool {
 		return false
 	}
 	if this.CreatedShards != that.CreatedShards {
+		return false
+	}
+	if p, q := this.Era, that.Era; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3583,6 +3590,12 @@ func (m *FinishRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Era != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Era))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.CreatedShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedShards))
@@ -5965,6 +5978,9 @@ func (m *FinishRestore) SizeVT() (n int) {
 	}
 	if m.CreatedShards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedShards))
+	}
+	if m.Era != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8637,6 +8653,17 @@ func (m *FinishRestore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Era = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

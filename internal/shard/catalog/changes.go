@@ -42,6 +42,9 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 	if subject.Table = t.Id; !t.Restoring { // The restore asks again, since it got no answer.
 		return nil
 	}
+	if c.Era != nil && *c.Era != l.ahead.History().CatalogEra() {
+		return api.Errorf(api.Error_CONDITION_FAILED, "the cluster may have been set back since table %q was checked", t.Name)
+	}
 	for _, err := range []error{schema.CheckExpiry(t.Key, c.Expires), schema.CheckRetention(c.Changes)} {
 		if err != nil {
 			return shard.AsError(err)

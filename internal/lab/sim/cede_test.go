@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 const overworkedShards = 15 // So some lane leads two.
@@ -47,13 +45,17 @@ func (w *overworked) ledBy(m *machine) (count int) {
 	return count
 }
 
-// labour sends a round of writes, for most of which the slow machine stands still.
-func (w *overworked) labour() {
+func (w *overworked) writeRound() {
 	for range 4 * overworkedShards {
 		w.lastID++
 		put := w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": w.lastID}, fields{})
 		w.writer.write(put, func(*api.WriteReply) {})
 	}
+}
+
+// labour sends a round of writes, for most of which the slow machine stands still.
+func (w *overworked) labour() {
+	w.writeRound()
 	w.slow.process.freeze(25 * time.Millisecond)
 	w.sleep(27 * time.Millisecond)
 }
@@ -75,7 +77,7 @@ func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
 	w.await("its leaderships to return", func() bool { return w.ledBy(w.slow) > least })
 }
 
-// Only a node that has ceded something declines its leaderships, and a new process has ceded nothing.
+// A new process has ceded nothing, and as a follower it is at ease. So only its peers can spare it.
 func TestASlowNodeThatRestartsTakesBackOnlyWhatItCanLead(t *testing.T) {
 	t.Parallel()
 	w := newOverworked(t)
@@ -86,15 +88,15 @@ func TestASlowNodeThatRestartsTakesBackOnlyWhatItCanLead(t *testing.T) {
 	w.slow.boot()
 
 	most := 0
-	for deadline := w.now + 20*time.Second; w.ledBy(w.slow) >= most && w.now < deadline && w.err == nil; w.labour() {
+	for deadline := w.now + 30*time.Second; w.ledBy(w.slow) >= most && w.now < deadline && w.err == nil; w.labour() {
 		most = w.ledBy(w.slow)
 	}
-	var broken error
 	if most >= atFirst {
-		if w.ledBy(w.slow) >= most {
-			t.Fatal("it has ceded nothing, so it was not too slow for its leaderships")
-		}
-		broken = fmt.Errorf("it took all %d leaderships back, and then had to cede", most)
+		t.Fatalf("it took all %d leaderships back", most)
 	}
-	xfail.Known(t, "a slow node that restarts takes all its shards back", broken)
+	for deadline := w.now + 30*time.Second; w.ledBy(w.slow) <= most; w.sleep(27 * time.Millisecond) {
+		if w.writeRound(); w.now > deadline || w.err != nil {
+			t.Fatal("it gets no more back, though it is no longer slow")
+		}
+	}
 }

@@ -43,6 +43,11 @@ func (l *ceder) tick(now, delay, roundTrip time.Duration, cede func(farBehind bo
 	}
 }
 
+// unhurried reports whether the lane can take its time in handing leaderships back, and could gain by that.
+func (l *ceder) unhurried(roundTrip time.Duration) bool {
+	return time.Duration(l.usualDelay.Load()) < easeDelay && roundTrip >= leastCedingTrip
+}
+
 // ease is what the control lane makes of all lanes' ceders.
 type ease struct {
 	// uneasyAt is when some lane was last not at ease, and idleAt when the node last had little work.

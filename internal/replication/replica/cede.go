@@ -16,7 +16,7 @@ const leastCededLoad = 100
 func (s *Set) Cede(farBehind bool) bool {
 	var busy []*term
 	for _, r := range s.awake {
-		if t := r.term; !r.closed && t != nil && t.leader != nil && t.load.last != nil && *t.load.last >= leastCededLoad {
+		if t := r.term; !r.closed && t != nil && t.leader != nil && t.busy() {
 			busy = append(busy, t)
 		}
 	}
@@ -52,3 +52,5 @@ func (o onlyAtEase) WantsToLead(node api.NodeID) bool {
 	peer := o.r.set.Peer(node)
 	return o.term.WantsToLead(node) && peer.AtEase
 }
+
+func (t *term) busy() bool { return t.load.last != nil && *t.load.last >= leastCededLoad }

@@ -476,7 +476,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
-- [A restore revived a key that a program had revoked (open)](bug-restore-revives-a-programs-revocation.md)
+- [A restore revived a key that a program had revoked (a remainder is open)](bug-restore-revives-a-programs-revocation.md)
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
@@ -512,3 +512,10 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
 - [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
+- [`import` gave an email to a line that came too early, and put lines twice after a new index](bug-import-forgets-its-runs.md)
+- [`import` took the end of a file that was being copied again for the end of its input](bug-import-of-a-changing-file.md)
+- [One odd line let a quote swallow 500 rows, and CR CR LF left a CR in each email](bug-csv-odd-lines-and-line-ends.md)
+- [A table of five replicas could not be restored into zones of 3, 1 and 1 nodes](bug-restore-into-uneven-zones.md)
+- [Revocations side by side were missing from the operator's list](bug-revocations-side-by-side.md)
+- [`scan` of an index lacked or repeated a moving record](bug-scan-command-joins-an-indexs-pages.md)
+- [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)

@@ -400,7 +400,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A node whose flushes or lanes hung stayed up](bug-hung-flush-or-lane.md)
 - [A busy large record timed out instead of refusing](bug-busy-large-record.md)
 - [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)
-- [Slow nodes overloaded their peers when a zone returned (half is fixed)](bug-slow-nodes-and-returning-peers.md)
+- [Slow nodes overloaded their peers when a zone returned](bug-slow-nodes-and-returning-peers.md)
 - [The stop probe allowed stops that cost every shard its majority](bug-stop-probe-takes-unknown-for-safe.md)
 - [A partner's restart forgot a planned stop](bug-restart-forgets-a-planned-stop.md)
 - [A drain put three of five replicas in one zone](bug-drain-of-a-zones-last-node.md)

@@ -8,6 +8,6 @@ A row that moved between two pages could be printed twice, or be missed though a
 **Fix.** `query` prints the rows of one page, and says if that stopped early. It passes over empty pages only if it has no token. A session's lookup that would need a second page is `not_current`, in Go and in Python.
 Iterators are walks, and promise nothing across pages for a row that moves. `scan` still joins, since a record's key never moves.
 
-**Tests.** `TestTheQueryCommandPrintsOnlyWhatKeepsThePromisesOfAPage`, `TestASessionsLookupDeniesNoRecordThatMovesBetweenPages`, and its like in `test_pages.py`.
+**Tests.** [A test of the command, since replaced](bug-query-command-passes-over-pages.md), `TestASessionsLookupDeniesNoRecordThatMovesBetweenPages`, and its like in `test_pages.py`.
 
 **Cost.** `query` with a rare filter may print a short page. A session's lookup in an ordinary index fails while 4,096 stale entries come before the first match. A unique index is not affected.

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,4 +112,21 @@ func TestANewLeaderBoundsItsLagBesideASilentSource(t *testing.T) {
 		unknown = errors.New("the page has no lag")
 	}
 	xfail.Known(t, "a page's lag can be unknown", unknown)
+}
+
+// This is why that rebuild waits. Such a record may hold a value that another could claim.
+func TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue(t *testing.T) {
+	s := begin(t)
+	holder, email := strings.Repeat("h", 900), strings.Repeat("e", 3500)
+	s.signUp(holder, email).succeeds()
+	restore := s.home(holder).BackUp()
+	s.delete(holder).succeeds()
+	x := s.ready(unique("email"))
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	if s.Run(10 * time.Second); x.covered() {
+		x.finish()
+	}
+	s.signUp("ann", email).gets(api.Error_INDEX_NOT_READY)
 }

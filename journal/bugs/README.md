@@ -524,3 +524,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)
 - [A split held writes while it copied a trail](bug-trail-is-copied-behind-the-fence.md)
 - [The count of a spread value had reopened orders twice](bug-count-doubles-a-reopened-order.md)
+- [A taken value deadlocked a large transaction for seconds](bug-taken-value-deadlocks-a-large-transaction.md)
+- [A feed and recent updates halved a transaction's limit](bug-recent-updates-halve-a-transactions-limit.md)

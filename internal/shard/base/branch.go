@@ -163,11 +163,16 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	return nil, max(size, (len(c.Mutations)-doubled.mutations)*leastMutationBytes), true
 }
 
-// doubled is what a write does a second time, because an index that is being resharded has two builds. That takes
-// memory, but does not count towards a transaction's limits. Otherwise one would be invalid only meanwhile.
+// doubled is what a write does a second time: the entries of an index that is being resharded and so has two builds, and
+// a copy of its old record that is kept for a feed or a retry. That takes memory, but does not count towards a
+// transaction's limits. Otherwise one would be invalid only meanwhile.
 type doubled struct{ bytes, mutations, claims int }
 
 func (b *branch) doubledOf(w *write) (d doubled) {
+	if c := w.commit; c != nil && b.hasFormat5() {
+		// Only one of the two is left out, which bounds the command. The other stands for the record that was read.
+		d.bytes = max(c.Undo.SizeVT(), len(c.Capture.GetChange().GetOld()))
+	}
 	for _, x := range b.builds {
 		if x.Replaces == 0 && !x.Superseded {
 			continue

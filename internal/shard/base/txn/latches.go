@@ -15,11 +15,17 @@ import (
 // But that takes a round trip for each shard, so a first attempt asks all its participants at once. If one of its
 // lines then stands still for all of its patience, it gives way, and the next attempt goes in order. That one never
 // gives way, and lines are served in the order of arrival, so no transaction starves.
+//
+// A first attempt also has prepared branches while it waits, even if it happens to go in order. The latch's holder may be
+// claiming a value, which its index shard judges only once those have ended. So such a wait has a bound of its own.
 
 const (
 	// A branch's patience is what a deadlock costs. It lasts for some of its shard's commits, within these bounds.
 	commitsOfPatience        = 6
 	minPatience, maxPatience = 4 * time.Millisecond, 100 * time.Millisecond
+
+	// maxPreparedWait is that bound. The round of a small transaction ends sooner anyway.
+	maxPreparedWait = 2 * roundTimeout
 
 	// A branch is refused if more than maxWaiters wait for its key, and the first of them has for maxLatchWait.
 	maxWaiters, maxLatchWait = 32, 100 * time.Millisecond
@@ -32,8 +38,16 @@ func (p *Participant) patience() time.Duration {
 // latchAll takes the latches in the order of the parts, which the home has sorted by key.
 func (b *branch) latchAll() {
 	b.guards = make([]locks.Guard, len(b.step.Parts))
-	b.latchNext()
+	if b.latchNext(); b.awaitsLatch() && b.step.Goal != wire.TxnStep_EVALUATED {
+		b.owner.term.After(maxPreparedWait, func() {
+			if b.awaitsLatch() {
+				b.retreat(wire.TxnVote_GAVE_WAY)
+			}
+		})
+	}
 }
+
+func (b *branch) awaitsLatch() bool { return !b.ended() && b.latched < len(b.guards) }
 
 func (b *branch) latchNext() {
 	for ; b.latched < len(b.guards); b.latched++ {
@@ -107,7 +121,7 @@ func (b *branch) watch() {
 	b.owner.term.After(b.owner.patience(), func() {
 		b.watching = false
 		switch {
-		case b.ended() || b.latched == len(b.guards):
+		case !b.awaitsLatch():
 		case b.blocker != nil && b.blocker == b.obstacle():
 			b.retreat(wire.TxnVote_GAVE_WAY)
 		default:

@@ -11,12 +11,13 @@
  *
  *   -DTWIN        the file system has no birth times or lasting inodes, so a twin's change time is the identity;
  *   -DELSEWHERE   the directories are on two machines, which share no notes, so the operator disowns the original;
- *   -DRAN_ON      the original runs again after it was copied, and nobody disowns it. That breaks, and is a known limit.
+ *   -DUNNAMED     no tenure is noted, as for a copy from 0.1.0, so the operator disowns an original that has run again.
  *
  *   -DNO_IDENTITY           a copy keeps the identity, as it would keep a time of modification;
  *   -DNO_WATERMARK          a log that was rewritten is not noticed;
  *   -DNO_NOTE               the machine keeps no note of the directory that was left;
  *   -DNO_NAMING_ORIGINAL    a copy forgets its original when it renews its birthmark;
+ *   -DNO_TENURE             the note names only the birthmark, which an original replaces if it runs again;
  *   -DNO_LATE_NOTE          the note is made at the copy's first start;
  *   -DNO_DISOWNING          `disown` does nothing.
  */
@@ -28,6 +29,7 @@
 typedef Dir {
   byte says;        /* the identity that the birthmark records, or 0 if there is no directory */
   byte is;          /* the one that the file system shows */
+  byte tenure;
   byte writes, lastRun; /* of the log */
   bool own, rewritten
 }
@@ -36,7 +38,7 @@ Dir dir[2], snapshot;
 byte step = 1, confirmed, running = NONE, home, snapped = NONE;
 byte original;             /* what the running copy was made from */
 byte markedRun, markedEnd; /* the marker, which a power cut clears */
-bool noted[2 * STEPS + 2], touched[2];
+bool noted[2 * STEPS + 2], ended[STEPS + 2], touched[2];
 
 #define here  dir[running]
 #define other dir[1 - running]
@@ -47,16 +49,18 @@ bool noted[2 * STEPS + 2], touched[2];
 #else
 #define proven (here.says == here.is)
 #endif
-#if defined(RAN_ON)
-#define needsDisowning false
-#elif defined(ELSEWHERE)
+#ifdef ELSEWHERE
 #define needsDisowning true
-#else
+#elif defined(UNNAMED)
 #define needsDisowning (other.says != copiedFrom[running])
+#else
+#define needsDisowning false
 #endif
 byte copiedFrom[2]; /* what the operator knows: the identity that a directory's files had when they were copied */
 
-inline assign(to, from) { to.says = from.says; to.writes = from.writes; to.lastRun = from.lastRun; to.own = from.own }
+inline assign(to, from) {
+  to.says = from.says; to.tenure = from.tenure; to.writes = from.writes; to.lastRun = from.lastRun; to.own = from.own
+}
 
 inline note() {
 #if !defined(NO_NOTE) && !defined(ELSEWHERE)
@@ -82,13 +86,19 @@ inline takeOver() {
   fi;
 #endif
   note();
+#if !defined(NO_TENURE) && !defined(ELSEWHERE) && !defined(UNNAMED)
+  if
+  :: !here.own -> ended[here.tenure] = true; here.tenure = step
+  :: else
+  fi;
+#endif
   here.own = true; home = running; original = 0
 }
 
 inline start(d) {
   running = d;
   original = (here.says == here.is -> 0 : here.says);
-  here.own = here.own && proven && !noted[here.says] && !here.rewritten;
+  here.own = here.own && proven && !noted[here.says] && !ended[here.tenure] && !here.rewritten;
   assert(!here.own || here.writes == confirmed);
   assert(here.own || home != d || touched[d]);
 #ifdef NO_LATE_NOTE

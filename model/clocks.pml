@@ -9,16 +9,17 @@
  *
  * A clock that was mended is heard once before it goes wrong again, since the catalog could not tell that from a clock
  * that has stayed wrong. Nodes that are long gone, and so lose their say among five or more, are left out. So are drift
- * and heartbeats that were long on their way. Two scenes break, and are known limits:
+ * and heartbeats that were long on their way. One scene breaks, and is a known limit:
  *
- *   -DIMPATIENT   where nobody knows the time and no majority agrees, the clocks that are up decide in the end;
- *   -DSWIFT       one clock is mended and another goes wrong within the two seconds of a node's round.
+ *   -DIMPATIENT   where nobody knows the time and no majority agrees, the clocks that are up decide in the end.
  *
  *   -DNO_TURNS         a reading keeps its vote after another clock has been set;
  *   -DNO_STAND_IN      the time so far does not stand in for a silent clock;
  *   -DNO_FORGETTING    the leader keeps its readings and its time through a leap;
  *   -DNO_LEAP_CHECK    a node stays sure of the time through a leap;
  *   -DNO_WAITING       a node that is not sure dates a commit by its wall clock;
+ *   -DNO_STEADINESS    a clock that was set during a node's round may vote against that node's;
+ *   -DNO_NEW_ROUND     a round goes on when the node's own clock is set;
  *   -DNO_MAJORITY      a node takes the time of the first peer that answers.
  */
 #ifndef FAULTS
@@ -36,7 +37,7 @@ byte shown[3], carried[3], told[3], cluster;
 bool inTurn[3];
 
 /* Node 1's round. */
-bool asking;
+bool asking, unsteady[3];
 byte answer[3], peersTime;
 
 hidden byte j, soFar, result;
@@ -56,11 +57,11 @@ hidden byte j, soFar, result;
 #define voting(i)    (inTurn[i] -> carried[i] : 0)
 #define showing(i)   (inTurn[i] -> shown[i] : 0)
 #define knowing(i)   told[i]
-#define answering(i) (i == 1 -> wall[1] : answer[i])
+#define answering(i) (i == 1 -> wall[1] : (unsteady[i] && answer[i] != wall[1] -> 0 : answer[i]))
 #define onWall(i)    wall[i]
 #define later(t)     (t == 0 || t == FAST -> t : t + 1)
 
-inline endRound() { asking = false; answer[0] = 0; answer[2] = 0; peersTime = 0 }
+inline endRound() { asking = false; answer[0] = 0; answer[2] = 0; unsteady[0] = false; unsteady[2] = false; peersTime = 0 }
 
 inline forgetReadings() {
   for (j : 0 .. 2) { shown[j] = 0; carried[j] = 0; told[j] = 0; inTurn[j] = false }
@@ -126,18 +127,27 @@ inline countClocks() {
   fi
 }
 
-#define wrongAnswer(i) (answer[i] != 0 && answer[i] != RIGHT)
-#ifdef SWIFT
 #define mayGoWrong(i) (count(onWall, RIGHT) == 3 && !unheard[i])
-#else
-#define mayGoWrong(i) (count(onWall, RIGHT) == 3 && !unheard[i] && !wrongAnswer(0) && !wrongAnswer(2))
+
+inline setClock(i, t) {
+  wall[i] = t;
+#ifndef NO_STEADINESS
+  unsteady[i] = unsteady[i] || asking && i != 1 && answer[i] == 0;
 #endif
+#ifndef NO_NEW_ROUND
+  if
+  :: i == 1 -> endRound()
+  :: else
+  fi;
+#endif
+  skip
+}
 
 active [3] proctype node() {
   do
-  :: d_step { faults < FAULTS && mayGoWrong(_pid) -> faults++; wall[_pid] = FAST }
-  :: d_step { faults < FAULTS && mayGoWrong(_pid) -> faults++; wall[_pid] = SLOW }
-  :: d_step { wall[_pid] != RIGHT -> wall[_pid] = RIGHT; unheard[_pid] = true }
+  :: d_step { faults < FAULTS && mayGoWrong(_pid) -> faults++; setClock(_pid, FAST) }
+  :: d_step { faults < FAULTS && mayGoWrong(_pid) -> faults++; setClock(_pid, SLOW) }
+  :: d_step { wall[_pid] != RIGHT -> setClock(_pid, RIGHT); unheard[_pid] = true }
   :: d_step { faults < FAULTS -> faults++; leap(_pid); skip }
   :: d_step { faults < FAULTS -> faults++; forgetTime(_pid); skip }
   :: d_step { heartbeat(_pid) }

@@ -442,6 +442,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
 - [Disks from before an undrain go on without that node's writes (open)](bug-restore-from-before-an-undrain.md)
 - [A give-up of most of the catalog had to be repeated](bug-give-up-reaches-no-member.md)
+- [A directory that ran after it was copied stayed the node's own](bug-original-that-ran-on.md)
+- [Two clocks that were wrong in turn made a majority](bug-clocks-wrong-in-turn.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)

@@ -48,6 +48,11 @@ func (i Instant) Since(earlier Instant) time.Duration {
 // LeaptSince reports whether a time that was known at an earlier instant can no longer be carried forward to this one.
 func (i Instant) LeaptSince(earlier Instant) bool { return i.Since(earlier) > maxStride }
 
+// SetSince reports whether the wall clock may have been set, forward or back, since an earlier instant.
+func (i Instant) SetSince(earlier Instant) bool {
+	return i.LeaptSince(earlier) || earlier.Wall.Sub(i.Wall) > maxStride
+}
+
 // Clock is one node's estimate. One goroutine sets it, and any may read it. Until it is set, it follows the wall clock.
 type Clock struct {
 	last    atomic.Pointer[setting]

@@ -12,7 +12,7 @@
 //
 //	twin.go       one on a file system without birth times or lasting inodes
 //	watermark.go  one of the last seconds, which the node could not see being made
-//	left.go       the original that a move has left behind
+//	left.go       the original that a move has left behind, which tenure.go names if it has run since
 //	runs.go       one from while an older program ran
 //
 // The file lies in the Raft log's directory, because it is the log that must not go back, and the log may have a volume
@@ -135,7 +135,7 @@ func open(dir string, need Need, identify func(string) (identity, error)) (*File
 }
 
 func (f *File) judge(stored content, need Need) error {
-	if f.origin = stored.Origin; wasLeft(stored.Identity) {
+	if f.origin = stored.Origin; wasLeft(stored.Identity) || tenureHasEnded(filepath.Dir(f.path)) {
 		f.origin = Copied
 	}
 	switch {
@@ -226,6 +226,11 @@ func (f *File) Blind() bool {
 
 func (f *File) replace(origin Origin) error {
 	dir, temp := filepath.Dir(f.path), f.path+".tmp"
+	if origin == Own {
+		if err := f.takeTenure(); err != nil {
+			return err
+		}
+	}
 	if origin != Copied && f.original != (identity{}) {
 		if err := os.WriteFile(filepath.Join(dir, leftName(f.original)), nil, 0o600); err != nil {
 			return err

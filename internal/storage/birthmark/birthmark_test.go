@@ -241,7 +241,7 @@ func TestACopyIsNoticedWithoutAnyTimes(t *testing.T) {
 	xfail.Known(t, "a copy within a file system without any times can become the cluster", err)
 }
 
-// The machine's note names the birthmark that was copied, which the original has since replaced (-DRAN_ON in model/birthmarks.pml).
+// The original has replaced the birthmark that was copied.
 func TestAnOriginalThatRanOnIsACopyOnceItsCopyHasTakenItsPlace(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	dir, _, _ := marked(t)
@@ -249,11 +249,18 @@ func TestAnOriginalThatRanOnIsACopyOnceItsCopyHasTakenItsPlace(t *testing.T) {
 	letClockTick()
 	must(t, os.CopyFS(copied, os.DirFS(dir)))
 	must(t, demand(t, dir, Own).Renew())
-	must(t, demand(t, copied, Copied).SetOrigin(Own))
+
+	rehearsal := t.TempDir()
+	must(t, os.CopyFS(rehearsal, os.DirFS(copied)))
+	must(t, demand(t, rehearsal, Copied).Adopt())
+	must(t, demand(t, rehearsal, Own).NoteOriginal())
+	must(t, demand(t, copied, Copied).SetOrigin(CatchingUp))
+	must(t, demand(t, copied, CatchingUp).NoteOriginal())
+	demand(t, dir, Own)
+
+	must(t, demand(t, copied, CatchingUp).SetOrigin(Own))
 	must(t, demand(t, copied, Own).NoteOriginal())
-	left, err := Open(dir, Required)
-	if must(t, err); left.Origin() == Own {
-		err = errors.New("it passes for the node's own")
-	}
-	xfail.Known(t, "a directory that ran after it was copied, and was left without disown, can become the cluster", err)
+	demand(t, copied, Own)
+	must(t, demand(t, dir, Copied).Adopt())
+	demand(t, dir, Own)
 }

@@ -14,6 +14,9 @@ import (
 // A node dates no commit until it has the time from a vote (package clustertime), and it loses that time when one of
 // its clocks leaps. The catalog tells it again, but writes must go on without the catalog. So meanwhile the agent reads
 // its peers' clocks, and takes a vote itself.
+//
+// Two clocks that are wrong in turn must not make a majority. So a round ends if the node's own clock is set, and a
+// clock that may have been set during the round counts only if it agrees with the node's own.
 
 const (
 	// minClocks is how many clocks a node reads, if the cluster has them, however few nodes share its shards.
@@ -25,6 +28,8 @@ const (
 // clock is what the agent knows of the time. An origin is what a clock read when the node's monotonic clock read 0.
 type clock struct {
 	last clustertime.Instant
+	// steadyFrom is when every round that is under way will have begun after the wall clock was last set.
+	steadyFrom time.Duration
 	// origin is that of the cluster's time, or zero.
 	origin  time.Time
 	dispute time.Duration
@@ -43,13 +48,18 @@ type clockRound struct {
 	// walls has the origins of the wall clocks that have answered, and told those of the cluster's time that came with them.
 	walls map[api.NodeID]time.Time
 	told  []time.Time
+	// votes has those of walls that may make a majority.
+	votes []time.Time
 }
 
 // readOwnClocks must be called before any use of the clock, since the process may have been paused just before.
 func (a *agent) readOwnClocks() clustertime.Instant {
-	at := clustertime.At(a.env)
-	if at.LeaptSince(a.clock.last) {
+	at, last := clustertime.At(a.env), a.clock.last
+	if at.LeaptSince(last) {
 		a.clock = clock{dispute: a.clock.dispute}
+	}
+	if at.SetSince(last) {
+		a.clock.round, a.clock.steadyFrom = nil, at.Now+beatTimeout
 	}
 	a.clock.last = at
 	return at
@@ -77,7 +87,10 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 	if behind := reply.AgreedBehindMs; behind != nil {
 		agreed = time.UnixMilli(told - *behind)
 	}
-	a.clock = clock{last: at, origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond, settled: true}
+	a.clock = clock{
+		last: at, steadyFrom: a.clock.steadyFrom, settled: true,
+		origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond,
+	}
 	a.publishTime(at, agreed)
 }
 
@@ -137,7 +150,9 @@ func (a *agent) tellClock(node api.NodeID, reading *wire.ClockReading) {
 func (a *agent) hearClock(from api.NodeID, reading *wire.ClockReading) {
 	at := a.readOwnClocks()
 	if reading.Asks != 0 {
-		a.tellClock(from, &wire.ClockReading{Answers: reading.Asks, WallMs: at.Wall.UnixMilli(), ToldAheadMs: a.toldAhead(at)})
+		a.tellClock(from, &wire.ClockReading{
+			Answers: reading.Asks, WallMs: at.Wall.UnixMilli(), ToldAheadMs: a.toldAhead(at), Unsteady: at.Now <= a.clock.steadyFrom,
+		})
 		return
 	}
 	r := a.clock.round
@@ -145,6 +160,9 @@ func (a *agent) hearClock(from api.NodeID, reading *wire.ClockReading) {
 		return
 	}
 	r.walls[from] = time.UnixMilli(reading.WallMs).Add(-at.Now)
+	if !reading.Unsteady || clustertime.Error(time.UnixMilli(reading.WallMs), at.Wall) == 0 {
+		r.votes = append(r.votes, r.walls[from])
+	}
 	if reading.ToldAheadMs != nil {
 		r.told = append(r.told, time.UnixMilli(reading.WallMs+*reading.ToldAheadMs).Add(-at.Now))
 	}
@@ -155,8 +173,8 @@ func (a *agent) hearClock(from api.NodeID, reading *wire.ClockReading) {
 // know. If none knows it, it goes by the clocks that there are in the end, but never by its own alone.
 func (a *agent) countClocks(at clustertime.Instant, over bool) {
 	c, r := &a.clock, a.clock.round
-	walls := append(slices.Collect(maps.Values(r.walls)), at.Wall.Add(-at.Now))
-	origin, byMost := clustertime.Vote(walls, len(r.peers)+1, clustertime.EarlyMedian(r.told))
+	own := at.Wall.Add(-at.Now)
+	origin, byMost := clustertime.Vote(append(slices.Clone(r.votes), own), len(r.peers)+1, clustertime.EarlyMedian(r.told))
 	switch {
 	case byMost || over && len(r.told) > 0:
 		c.origin, c.settled, c.round = origin, true, nil
@@ -164,6 +182,8 @@ func (a *agent) countClocks(at clustertime.Instant, over bool) {
 		c.openRounds = 0
 	case over:
 		if c.openRounds++; c.openRounds >= patientRounds {
+			walls := append(slices.Collect(maps.Values(r.walls)), own)
+			origin = clustertime.EarlyMedian(walls)
 			// The vote takes the earlier of two halves, but callers may rightly go by the later.
 			c.origin, c.dispute = origin, max(clustertime.Median(walls).Sub(origin), 0)
 		}

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -18,38 +17,59 @@ import (
 type timekeeper struct {
 	asker
 	wall, told time.Time
+	elapsed    time.Duration
+	sent       *wire.ClockReading
 }
 
-func (k *timekeeper) Wall() time.Time { return k.wall }
+func (k *timekeeper) Wall() time.Time { return k.wall.Add(k.elapsed) }
+
+func (k *timekeeper) Now() time.Duration { return k.elapsed }
+
+func (k *timekeeper) Tell(_ shard.Address, r *wire.Request) { k.sent = r.GetCatalog().GetClock() }
 
 func (k *timekeeper) SetClusterTime(told time.Time, _ time.Duration, _ time.Time, _ clustertime.Instant) {
 	k.told = told
 }
 
-// Only one clock of three is wrong at any instant: the second node's is mended after it has answered, and the third's then
-// goes wrong before it answers (-DSWIFT in model/clocks.pml).
+// Only one clock of three is wrong at any instant: the second node's is mended after it has answered, and another
+// then goes wrong before the third answers.
 func TestTwoClocksThatAreWrongInTurnAreNoMajorityOfARound(t *testing.T) {
 	right := time.UnixMilli(1_800_000_000_000)
-	errorAfter := func(second, third time.Duration) time.Duration {
-		delta := &api.Delta{Version: 1, Format: version.Format5}
-		for id := range api.NodeID(3) {
-			delta.Nodes = append(delta.Nodes, &api.Node{Id: id + 1, State: api.Node_ACTIVE})
+	delta := &api.Delta{Version: 1, Format: version.Format5}
+	for id := range api.NodeID(3) {
+		delta.Nodes = append(delta.Nodes, &api.Node{Id: id + 1, State: api.Node_ACTIVE})
+	}
+	start := func(node int, wrongBy, ranFor time.Duration) (*agent, *timekeeper) {
+		env := &timekeeper{wall: right.Add(wrongBy - ranFor)}
+		env.asker = asker{view: new(topology.View).Apply(delta), rng: rand.New(rand.NewPCG(1, 0))}
+		a := &agent{Config: Config{Node: delta.Nodes[node]}, env: env}
+		for ; env.elapsed < ranFor; env.elapsed += time.Second {
+			a.readOwnClocks()
 		}
-		env := &timekeeper{wall: right}
-		env.asker = asker{view: new(topology.View).Apply(delta), rng: rand.New(rand.NewPCG(1, 0)), asked: map[api.NodeID]bool{}}
-		a := &agent{Config: Config{Node: delta.Nodes[0]}, env: env}
-		a.tickClock()
-		round := a.clock.round.id
-		a.hearClock(2, &wire.ClockReading{Answers: round, WallMs: right.Add(second).UnixMilli()})
-		a.hearClock(3, &wire.ClockReading{Answers: round, WallMs: right.Add(third).UnixMilli()})
-		return env.told.Sub(right)
+		return a, env
 	}
-	if off := errorAfter(time.Hour, 0); off != 0 {
-		t.Fatalf("one wrong clock moves the time by %v", off)
+	for _, wrongBy := range []time.Duration{time.Hour, -time.Hour} {
+		for _, next := range []string{"none", "the asker's", "the third", "the third, at a restart"} {
+			first, firstEnv := start(0, 0, time.Minute)
+			second, secondEnv := start(1, wrongBy, time.Minute)
+			third, thirdEnv := start(2, 0, time.Minute)
+			first.tickClock()
+			question := firstEnv.sent
+			second.hearClock(1, question)
+			first.hearClock(2, secondEnv.sent)
+			switch next {
+			case "the asker's":
+				firstEnv.wall = firstEnv.wall.Add(wrongBy)
+			case "the third":
+				thirdEnv.wall = thirdEnv.wall.Add(wrongBy)
+			case "the third, at a restart":
+				third, thirdEnv = start(2, wrongBy, 0)
+			}
+			third.hearClock(1, question)
+			first.hearClock(3, thirdEnv.sent)
+			if told := firstEnv.told; !told.Equal(right) && (next == "none" || !told.IsZero()) {
+				t.Errorf("the next clock to be off by %v is %s, and the node takes %v for %v", wrongBy, next, told, right)
+			}
+		}
 	}
-	var misdated error
-	if off := errorAfter(time.Hour, time.Hour); off > 0 {
-		misdated = fmt.Errorf("the node would date commits %v ahead", off)
-	}
-	xfail.Known(t, "two clocks that are wrong in turn can misdate commits", misdated)
 }

@@ -35,10 +35,11 @@ typedef Dir {
 }
 
 Dir dir[2], snapshot;
+byte notedTenure;
 byte step = 1, confirmed, running = NONE, home, snapped = NONE;
 byte original;             /* what the running copy was made from */
 byte markedRun, markedEnd; /* the marker, which a power cut clears */
-bool noted[2 * STEPS + 2], ended[STEPS + 2], touched[2];
+bool noted[2 * STEPS + 2], touched[2];
 
 #define here  dir[running]
 #define other dir[1 - running]
@@ -88,7 +89,7 @@ inline takeOver() {
   note();
 #if !defined(NO_TENURE) && !defined(ELSEWHERE) && !defined(UNNAMED)
   if
-  :: !here.own -> ended[here.tenure] = true; here.tenure = step
+  :: !here.own -> notedTenure++; here.tenure = notedTenure
   :: else
   fi;
 #endif
@@ -98,7 +99,7 @@ inline takeOver() {
 inline start(d) {
   running = d;
   original = (here.says == here.is -> 0 : here.says);
-  here.own = here.own && proven && !noted[here.says] && !ended[here.tenure] && !here.rewritten;
+  here.own = here.own && proven && !noted[here.says] && here.tenure == notedTenure && !here.rewritten;
   assert(!here.own || here.writes == confirmed);
   assert(here.own || home != d || touched[d]);
 #ifdef NO_LATE_NOTE

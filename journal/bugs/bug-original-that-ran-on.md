@@ -7,7 +7,10 @@ the original still passed for the node's own on the same machine. Most of a clus
 
 **Cause.** The machine's note named the birthmark that was copied, which the original had replaced since.
 
-**Fix.** An empty file with a random name marks the directory's tenure. The copy has it too, and notes it once it has caught up.
+**Fix.** An empty file names the directory's line, which copies share, and numbers its tenure. A copy that has caught up notes the
+next number on the machine, which ends the earlier ones.
+
+**A failed try.** At first each tenure had a random name, and the copy noted the one that it had been made from. The model broke on that.
 
 **What is left.** An adopted copy ends no tenure. Otherwise a rehearsal on backups would turn the live directories into copies.
 

@@ -4,8 +4,8 @@
 
 | Model | What holds | States | Rules whose removal breaks it |
 |---|---|--:|---|
-| `birthmarks.pml` | A trusted directory has every confirmed write, and the node's own is trusted. | 314,381 in 13 steps, and 604,743 in 11 with twins | The identity or the twin's change time, the watermark, the note, naming the original, noting late, and `disown` |
-| `clocks.pml` | With one wrong clock of three, the agreed time is never ahead, and commits are dated rightly. | 6,064,580 with 8 faults | Turns, the stand-in, both checks for a leap, waiting for a vote, and its majority |
+| `birthmarks.pml` | A trusted directory has every confirmed write, and the node's own is trusted. | 352,819 in 13 steps, and 255,721 in 10 with twins | The identity or the twin's change time, the watermark, the note, naming the original, noting late, and `disown` |
+| `clocks.pml` | With one wrong clock of three, the agreed time is never ahead, and commits are dated rightly. | 25,092,018 with 8 faults | Turns, the stand-in, both checks for a leap, waiting for a vote, and its majority |
 
 **What they broke on, with every rule in place.** None was run on processes.
 

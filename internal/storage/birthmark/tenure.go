@@ -1,46 +1,71 @@
 package birthmark
 
 import (
-	"crypto/rand"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 )
 
-// An original that runs on after it was copied replaces the birthmark by which its copy knows it. So an empty file
-// also names the directory's tenure: the time for which it is the node's own. A copy has that file too. Once it has
-// caught up it turns the file into a note for the machine (left.go), and begins a tenure of its own.
+// An original that runs on after it was copied replaces the birthmark by which its copy knows it. So the name of an
+// empty file also has the directory's line, which its copies share, and the number of its tenure. A copy that has
+// caught up begins the next tenure, and leaves a note of that for the machine (left.go). That ends all earlier ones.
 //
-// An adopted copy leaves no such note. Its original may have later writes, or still serve beside a rehearsal.
+// An adopted copy begins a new line. Its original may have later writes, or still serve beside a rehearsal.
 
-const tenurePrefix = Name + "-tenure-"
+const (
+	tenurePrefix = Name + "-tenure-"
+	tenureFormat = "%016x-%d"
+)
 
-func noteOf(tenure string) string { return leftPrefix + strings.TrimPrefix(tenure, tenurePrefix) }
+// latestTenures returns the highest number of each line, among a directory's tenures or its notes.
+func latestTenures(dir, prefix string) map[uint64]uint64 {
+	latest := map[uint64]uint64{}
+	names, _ := named(dir, prefix) // A machine may keep no notes.
+	for _, name := range names {
+		var line, number uint64
+		if _, err := fmt.Sscanf(name, prefix+tenureFormat, &line, &number); err == nil {
+			latest[line] = max(latest[line], number)
+		}
+	}
+	return latest
+}
 
 // tenureHasEnded reports whether the machine knows that a copy has taken a directory's place.
 func tenureHasEnded(dir string) bool {
-	tenures, _ := named(dir, tenurePrefix)
-	return slices.ContainsFunc(tenures, func(tenure string) bool {
-		_, err := os.Stat(filepath.Join(leftDir(), noteOf(tenure)))
-		return err == nil
-	})
+	noted := latestTenures(leftDir(), leftPrefix)
+	for line, number := range latestTenures(dir, tenurePrefix) {
+		if number < noted[line] {
+			return true
+		}
+	}
+	return false
 }
 
 // takeTenure must come before a birthmark that says Own, so that no crash leaves that beside a tenure which has ended.
-func (f *File) takeTenure() error {
-	dir, goesOn := filepath.Dir(f.path), f.verdict() == Own && !f.adopted
-	tenures, err := named(dir, tenurePrefix)
-	if err != nil || goesOn && len(tenures) > 0 {
-		return err
+func (f *File) takeTenure() (err error) {
+	dir := filepath.Dir(f.path)
+	var names []string
+	create := func(prefix string, line, number uint64) {
+		names = append(names, fmt.Sprintf(prefix+tenureFormat, line, number))
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, names[len(names)-1]), nil, 0o644))
 	}
-	for _, tenure := range tenures {
-		if f.adopted {
-			err = errors.Join(err, os.Remove(filepath.Join(dir, tenure)))
-		} else {
-			err = errors.Join(err, os.Rename(filepath.Join(dir, tenure), filepath.Join(dir, noteOf(tenure))))
+	switch held := latestTenures(dir, tenurePrefix); {
+	case f.adopted || len(held) == 0:
+		create(tenurePrefix, rand.Uint64(), 0)
+	case f.verdict() == Own:
+		return nil
+	default:
+		noted := latestTenures(leftDir(), leftPrefix)
+		for line, number := range held { // A restore over later files may have left two.
+			next := max(number, noted[line]) + 1
+			create(tenurePrefix, line, next)
+			create(leftPrefix, line, next)
 		}
 	}
-	return errors.Join(err, os.WriteFile(filepath.Join(dir, tenurePrefix+rand.Text()), nil, 0o644), syncPath(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(removeOthers(dir, tenurePrefix, names...), syncPath(dir))
 }

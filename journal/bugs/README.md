@@ -306,6 +306,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
 - [Copies from before the upgrade became the cluster](bug-copy-from-before-the-upgrade.md)
 - [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
+- [One damaged birthmark and a power cut needed an operator](bug-one-damaged-birthmark.md)
+- [Copies to a slow node held up those to all others](bug-slow-copy-holds-up-others.md)
+- [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A give-up left half of each transaction, and named none](bug-half-a-transaction-unnamed.md)
@@ -475,7 +478,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A flood from a caller's own address ended its handshake](bug-flood-from-a-callers-address.md)
 - [A filter judged an old spelling](bug-filter-judges-an-old-spelling.md)
 - [A `SELECT` gave one unique value two owners](bug-select-shows-two-owners.md)
-- [A restore revived a key that a program had revoked (open)](bug-restore-revives-a-programs-revocation.md)
+- [A restore revived a key that a program had revoked (a remainder is open)](bug-restore-revives-a-programs-revocation.md)
 - [A slow reading of an index was made twice, and never answered](bug-slow-reading-is-made-twice.md)
 - [Python's `watch` never advanced on a slow link](bug-python-watch-on-a-slow-link.md)
 - [`import --if-absent` skipped lines whose records were lost](bug-skipped-lines-leave-no-witness.md)
@@ -497,7 +500,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
 - [An import's retries and single writes went round its window](bug-retries-go-round-the-window.md)
 - [Any reader could set or push out a consumer's lag](bug-reader-hides-anothers-lag.md)
-- [Three losses that storage still has (open)](left-in-storage.md)
+- [Damage to a log's last second passed for a torn write](bug-last-second-of-a-log.md)
+- [Losses that storage still has (open)](left-in-storage.md)
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)
 - [SIGHUP ended a node without a word](bug-hang-up.md)
 - [Right ids were refused after a restart, if half of the clocks were slow](bug-peers-vote-has-no-dispute.md)
@@ -505,4 +509,11 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A failed condition lacked its item at a split or a failover](bug-failed-condition-lacks-its-item.md)
 - [A cancelled DynamoDB transaction was made by its copy](bug-cancelled-transaction-is-made.md)
 - [A key that only read a table used up its writers' tokens](bug-reader-uses-up-a-token.md)
+- [A stream's iterator that had missed nothing was refused after a failover or a split](bug-iterator-refused-after-unchanged-writes-and-a-failover.md)
+- [A sign-up was refused just after its unique index had been rebuilt](bug-sign-up-refused-after-a-rebuild-was-ready.md)
+- [`partial-transactions` failed during a resharding](bug-partial-transactions-fails-during-a-resharding.md)
+- [An undecided transaction held up the changes before it](bug-undecided-transaction-holds-earlier-changes.md)
 - [A condition outgrew its limit at the rise of the format](bug-condition-outgrows-its-limit.md)
+- [Revocations side by side were missing from the operator's list](bug-revocations-side-by-side.md)
+- [`scan` of an index lacked or repeated a moving record](bug-scan-command-joins-an-indexs-pages.md)
+- [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)

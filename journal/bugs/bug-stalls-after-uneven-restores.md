@@ -5,11 +5,11 @@
 **Causes,** as far as one trace of each shows.
 - Seed 809726. A second restore came while the catalog was recovering from the first. Its recovering replicas keep passing on a plan that no view has any more. They wait for a member of that plan, which its node has never heard of.
 - Seed 810282. Two old replicas know that the third was given up. The third has a later restart, so it heeds neither, and its view has dropped it without its ever seeing the mark. They wait for its node, where it does not answer.
-- Seed 810728. An index's replica is restored to before a move, and goes on without one deleted voter. It is elected, but the other voter is then gone from its node too, so it commits nothing. How that one went was not traced.
+- Seed 810728. An index's replica is restored to before a move, and goes on without one deleted voter. It is elected, but the other voter is then gone from its node too, so it commits nothing. That is [traced and fixed since](bug-deleted-voter-is-promoted.md).
 
 **What an operator can try.** None of this was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up. For the third, drop the index and create it again.
 
-**Test.** `TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists` stages the state in which the first trace ends. That one is mended: an unwitnessed replica of the catalog now lets the node say that it has no such member, as it already did beside a give-up. The canvass that follows hears of any view that still has the plan. `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` stages the end of the second, and is expected to fail. No test shows the third, whose seed still stalls at `3d327732`.
+**Test.** `TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists` stages the state in which the first trace ends. That one is mended: an unwitnessed replica of the catalog now lets the node say that it has no such member, as it already did beside a give-up. The canvass that follows hears of any view that still has the plan. `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` stages the end of the second, and is expected to fail.
 A test used to play the seeds themselves, but each change of timing shifts them. The second has passed since `bfb25a82`, and the first and third stall only up to `07279f2b`. Nothing suggests that they are fixed.
 
 ## Two more, at `a369dac4`

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -31,7 +32,9 @@ type clock struct {
 	// steadyFrom is when every round that is under way will have begun after the wall clock was last set.
 	steadyFrom time.Duration
 	// origin is that of the cluster's time, or zero.
-	origin  time.Time
+	origin time.Time
+	// former is what origin was before the last leap, or zero.
+	former  time.Time
 	dispute time.Duration
 	// settled says that it comes from the catalog or from most clocks. Otherwise the agent asks on, and tells it to nobody.
 	settled bool
@@ -56,7 +59,7 @@ type clockRound struct {
 func (a *agent) readOwnClocks() clustertime.Instant {
 	at, last := clustertime.At(a.env), a.clock.last
 	if at.LeaptSince(last) {
-		a.clock = clock{dispute: a.clock.dispute}
+		a.clock = clock{dispute: a.clock.dispute, former: cmp.Or(a.clock.origin, a.clock.former)}
 	}
 	if at.SetSince(last) {
 		a.clock.round, a.clock.steadyFrom = nil, at.Now+beatTimeout
@@ -108,7 +111,11 @@ func (a *agent) tickClock() {
 		a.countClocks(at, true)
 		c.round = nil
 	}
-	if c.settled || version.Lacks(a.env.View().Format, version.Format5) {
+	if c.settled {
+		return
+	}
+	if version.Lacks(a.env.View().Format, version.Format5) {
+		a.estimateTime(at)
 		return
 	}
 	if c.round == nil {
@@ -123,6 +130,15 @@ func (a *agent) tickClock() {
 		}
 	}
 	a.countClocks(at, false) // The node may have no peers.
+}
+
+// estimateTime is for an upgrade, during which peers cannot be asked. If the catalog stays silent, the node goes on
+// as those of version 0.1.0 beside it do: from the time that it was last told, or else by its wall clock.
+func (a *agent) estimateTime(at clustertime.Instant) {
+	if c := &a.clock; c.origin.IsZero() && at.Now >= c.steadyFrom+beatTimeout && !a.led() {
+		c.origin = cmp.Or(c.former, at.Wall.Add(-at.Now))
+		a.publishTime(at, time.Time{})
+	}
 }
 
 // clockPeers returns the nodes that share a shard with this one, since one of them is up if it leads any, and a few more.

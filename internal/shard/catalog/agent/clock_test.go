@@ -73,3 +73,23 @@ func TestTwoClocksThatAreWrongInTurnAreNoMajorityOfARound(t *testing.T) {
 		}
 	}
 }
+
+func TestDuringAnUpgradeANodeGetsATimeWithoutTheCatalog(t *testing.T) {
+	right := time.UnixMilli(1_800_000_000_000)
+	delta := &api.Delta{Version: 1, Format: version.Format4, Nodes: []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}}
+	env := &timekeeper{wall: right, asker: asker{view: new(topology.View).Apply(delta)}}
+	a := &agent{Config: Config{Node: delta.Nodes[0]}, env: env}
+	for _, after := range []string{"a start", "a pause in which its clock went fast"} {
+		began := env.elapsed
+		for env.told = (time.Time{}); env.told.IsZero() && env.elapsed-began < time.Minute; a.tickClock() {
+			env.elapsed += shard.TickInterval
+		}
+		if waited := env.elapsed - began; waited < beatTimeout || waited > 3*beatTimeout || !env.told.Equal(right.Add(env.elapsed)) {
+			t.Fatalf("%v after %s, the node's time is %v", waited, after, env.told)
+		}
+		env.elapsed, env.wall = env.elapsed+10*time.Second, env.wall.Add(time.Hour)
+	}
+	if env.sent != nil {
+		t.Error("it has sent a message that format 4 lacks")
+	}
+}

@@ -447,6 +447,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A give-up of most of the catalog had to be repeated](bug-give-up-reaches-no-member.md)
 - [A directory that ran after it was copied stayed the node's own](bug-original-that-ran-on.md)
 - [Two clocks that were wrong in turn made a majority](bug-clocks-wrong-in-turn.md)
+- [During an upgrade, tables with feeds took no writes without the catalog](bug-no-time-in-an-upgrade.md)
+- [A backup did not fit a cluster like its own](bug-backup-does-not-fit-its-cluster.md)
+- [After a restore, a leader promoted a voter that no longer existed](bug-deleted-voter-is-promoted.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -114,4 +115,26 @@ func TestDroppedTablesThatABackupKeepsCountAgainstTheirName(t *testing.T) {
 		}
 	}
 	w.must(w.ask(w.createTable("orders", 16)).Error)
+}
+
+// Each table has taken nearly all that it could. A restore makes them in any order, and gives them their indexes later.
+func TestTablesThatFittedAreRestoredInAnyOrder(t *testing.T) {
+	const capacity = 1 << 20
+	cost := func(y layout) int { return y.indexShards }
+	for seed := range uint64(200) {
+		random, free := rand.New(rand.NewPCG(seed, 0)), capacity
+		tables := make([]layout, 2+random.IntN(4))
+		for i := range tables {
+			tables[i].indexShards = share(free, nil, cost) * (100 - random.IntN(3)*20) / 100
+			free -= tables[i].indexShards
+		}
+		random.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
+		free = capacity
+		for i, y := range tables {
+			if room := share(free, tables[:i], cost); room < cost(y) || room >= free {
+				t.Fatalf("seed %d: table %d of %v has room for %d of %d", seed, i, tables, room, free)
+			}
+			free -= cost(y)
+		}
+	}
 }

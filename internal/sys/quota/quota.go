@@ -94,6 +94,9 @@ func Fits(held, n, free int) bool { return held+n <= threshold*(free-n) }
 // Most returns what one who holds nothing may take of what is free.
 func Most(free int) int { return max(free, 0) * threshold / (threshold + 1) }
 
+// LeftBy returns what one who takes so much must leave free.
+func LeftBy(taken int) int { return taken / threshold }
+
 // Pool is one resource. It is safe for concurrent use. A nil Pool has no end.
 type Pool struct {
 	capacity, spare int

@@ -308,6 +308,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
 - [One damaged birthmark and a power cut needed an operator](bug-one-damaged-birthmark.md)
 - [Copies to a slow node held up those to all others](bug-slow-copy-holds-up-others.md)
+- [An index's spreads vanished from its status during a hand-over](bug-spreads-vanish-at-a-hand-over.md)
 - [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)

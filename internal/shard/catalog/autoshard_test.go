@@ -140,3 +140,31 @@ func TestTheSpreadsOfAnIndexFromFormat3CountAsDeclared(t *testing.T) {
 		t.Errorf("after a resharding it is %v", w.named())
 	}
 }
+
+func TestAnIndexShowsItsSpreadsDuringAChangeOfLeaders(t *testing.T) {
+	var w *world
+	var startsAt time.Duration
+	w = impatientWorld(t, func(_ *api.Shard, r *wire.Report) {
+		if r.Index.Spreads = []*api.Spread{{Value: []byte("hot"), Width: 4}}; startsAt > 0 {
+			r.Term++
+		}
+		if w.now < startsAt {
+			r.Index = nil
+		}
+	})
+	shows := func(when string) {
+		reply := w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_IndexStatus{IndexStatus: byStatus}})
+		if len(reply.GetCatalog().GetIndexStatus().GetSpreads()) != 1 {
+			t.Errorf("%s, the spread is not shown", when)
+		}
+	}
+	w.run(time.Second)
+	startsAt = w.now + time.Hour
+	w.until("a new leader's report", func() bool {
+		return w.leader.(*leader).roll.heard.reports(w.view(), w.named().Ranges)[0].GetIndex() == nil
+	})
+	startsAt = w.now + time.Second/4
+	shows("while the shards' new leaders start")
+	w.failOver()
+	shows("at the catalog's new leader")
+}

@@ -130,3 +130,16 @@ func TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue(t *testing.T) {
 	}
 	s.signUp("ann", email).gets(api.Error_INDEX_NOT_READY)
 }
+
+// Only a cursor says when the page before was read.
+func TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 2).token(), s.open("bob", 3).token()}}).shows("ann")
+	rest := orders.query(&api.QueryRequest{After: doc(`"id":"ann","merchant":1,"at":2`), Tokens: []string{s.open("bob", 1).token()}})
+	var missed error
+	if rest.code() != api.Error_NOT_CURRENT && !slices.Contains(rest.ids(), "bob") {
+		missed = errors.New("neither page has the row")
+	}
+	xfail.Known(t, "a walk without a cursor misses a row that moves between its pages", missed)
+}

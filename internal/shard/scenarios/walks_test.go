@@ -84,3 +84,12 @@ func TestAWalkThatMissesNothingGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAWalkWithATokenDoesNotMissAMoveAcrossARebuild(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.open("bob", 4).succeeds()
+	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 2).token(), s.open("bob", 3).token()}}).shows("ann")
+	rest := &api.QueryRequest{Cursor: first.reply.GetQuery().Cursor, Tokens: []string{s.open("bob", 1).token()}}
+	orders.rebuild().finish().query(rest).gets(api.Error_NOT_CURRENT)
+}

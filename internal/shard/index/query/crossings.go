@@ -103,7 +103,7 @@ func (r *reorderings) forget(slot uint8, at time.Duration) {
 // behind that page's cursor. The Entries must have been awaited.
 func (s *Server) lastCrossing(p plan) time.Duration {
 	r := &s.reorderings
-	if !r.any || len(p.positions) == 0 || !p.Resumes() || p.Stamp.Tokens == digestOf(p.positions) {
+	if !r.any || !p.hasNewTokens() {
 		return never
 	}
 	last := r.inherited
@@ -116,6 +116,17 @@ func (s *Server) lastCrossing(p plan) time.Duration {
 		}
 	}
 	return last
+}
+
+// hasNewTokens reports whether a page goes on from one that may not have reflected its tokens.
+func (p plan) hasNewTokens() bool {
+	return len(p.positions) > 0 && p.Resumes() && p.Stamp.Tokens != digestOf(p.positions)
+}
+
+// outlivesLeader reports whether such a page has another leader's stamp. That may have led an earlier build, and no shard of
+// this one has heard of the reorderings before its scan.
+func (s *Server) outlivesLeader(p plan) bool {
+	return p.Stamp != schema.Stamp{} && p.Stamp.Clock != s.reorderings.clock && p.hasNewTokens()
 }
 
 // covers reports whether the tokens stand for a reordering's write. That of a later write to its shard, or to an heir of that, does.

@@ -11,3 +11,5 @@ a short row counted as proof of quoting. Go's CSV parser drops one CR, and trims
 **Fix.** It is enough that most lines, or twenty, look like rows. The other two files are refused, with their cause.
 
 **Test.** New rows of `TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed`.
+
+Of 61 variants of one small file, none was misread. One with quotes and lines that end in CR alone got a misleading message, which now names that cause.

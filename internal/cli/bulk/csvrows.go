@@ -16,6 +16,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
+var errLoneCR = errors.New("the lines end in CR alone: save the file with LF or CRLF")
+
 // csvRows reads the rows that are not empty.
 type csvRows struct {
 	input  bounded
@@ -63,7 +65,7 @@ func openRows(open func() (io.Reader, error), table *api.Table, quoted bool) (*c
 func (r *csvRows) setHeader(header row, table *api.Table) error {
 	for _, name := range header.cells {
 		if name = strings.TrimSpace(name); strings.Contains(strings.ReplaceAll(name, "\r\n", ""), "\r") {
-			return errors.New("the lines end in CR alone: save the file with LF or CRLF")
+			return errLoneCR
 		} else if name != "" && slices.Contains(r.header, name) {
 			return fmt.Errorf("line %d names the field %q twice", header.line, name)
 		}
@@ -135,6 +137,8 @@ func (r *csvRows) readQuoted() (row, error) {
 	switch {
 	case strings.HasSuffix(text, "\r\r\n"):
 		return row{}, fmt.Errorf(`a row near byte %d ends in CR CR LF, as when Python writes CSV on Windows without newline="": save the file with LF or CRLF`, from)
+	case err != nil && strings.Contains(text, "\r") && !strings.Contains(text, "\n"):
+		return row{}, errors.Join(err, errLoneCR)
 	case errors.Is(err, errTooLong):
 		return row{}, fmt.Errorf("a row near byte %d may lack a closing quote: %w; %s", from, err, ordinaryQuotesAdvice)
 	case errors.Is(err, csv.ErrQuote), errors.Is(err, csv.ErrBareQuote):

@@ -59,6 +59,7 @@ func TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed(t *testing.T) {
 		{"id,a\n1,\"x\n" + strings.Repeat("2,y\n3\n4\n", 20) + "5,12\"\n", CSVOptions{}, "line 2 can be read in two ways"},
 		{"id\t\"a\tb\n1\tx\ty\n2\t12\"\tz\n", CSVOptions{}, "line 1 can be read in two ways"},
 		{"id\ta\tb\n1\t\"x\"\n2\t\"Heroes\"\ty\n", CSVOptions{}, "line 3 can be read in two ways"},
+		{"id,a\r1,\"x\"\r2,y\r", CSVOptions{}, "end in CR alone"},
 		{"id,a\r\r\n1,x\r\r\n", CSVOptions{}, "ends in CR CR LF"},
 		{"\"id\",\"a\"\r\r\n", CSVOptions{}, "ends in CR CR LF"},
 		{"id, a\n1, \u00a0x\n", CSVOptions{}, "a cell on line 2 begins with a tab or an unusual space"},

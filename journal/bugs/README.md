@@ -445,6 +445,11 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Each power cut waited for a node that was given up and empty](bug-given-up-empty-node-is-awaited.md)
 - [Disks from before an undrain go on without that node's writes (open)](bug-restore-from-before-an-undrain.md)
 - [A give-up of most of the catalog had to be repeated](bug-give-up-reaches-no-member.md)
+- [A directory that ran after it was copied stayed the node's own](bug-original-that-ran-on.md)
+- [Two clocks that were wrong in turn made a majority](bug-clocks-wrong-in-turn.md)
+- [During an upgrade, tables with feeds took no writes without the catalog](bug-no-time-in-an-upgrade.md)
+- [A backup did not fit a cluster like its own](bug-backup-does-not-fit-its-cluster.md)
+- [After a restore, a leader promoted a voter that no longer existed](bug-deleted-voter-is-promoted.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
@@ -522,6 +527,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Revocations side by side were missing from the operator's list](bug-revocations-side-by-side.md)
 - [`scan` of an index lacked or repeated a moving record](bug-scan-command-joins-an-indexs-pages.md)
 - [One table's label stopped Python's changes to all tables](bug-label-stops-pythons-changes.md)
+- [`query` found nothing though a record always matched](bug-query-command-passes-over-pages.md)
 - [A split held writes while it copied a trail](bug-trail-is-copied-behind-the-fence.md)
 - [The count of a spread value had reopened orders twice](bug-count-doubles-a-reopened-order.md)
 - [A taken value deadlocked a large transaction for seconds](bug-taken-value-deadlocks-a-large-transaction.md)

@@ -20,3 +20,18 @@ Its jobs spend all their time on the lane, where real ones also wait, so the loa
 
 **We did not keep it.** It only moves the edge, and at half load the build ran 1,084 jobs for 1,977. To refuse nobody, bulk work would have to stop
 altogether on a full lane, which would then never get the split that relieves it.
+
+**A second trial** let no job follow until the lane had been idle for a quarter of the last one's time, or 1 to 2 s had passed.
+[The patch](bulk-work-waits-for-idle-time.patch) ends the refusals of that test up to a load of 94%:
+
+| Clients' load | Refused beside a build | Its jobs, and before | Refused beside resharding | Its jobs, and before |
+|--:|--:|--:|--:|--:|
+| 50% | 0 | 1,229 and 1,977 | 0 | 503 and 505 |
+| 90% | 0 | 317 and 349 | 0 | 317 and 530 |
+| 94% | 0 | 192 and 284 | 0 | 192 and 482 |
+| 98% | 3,407 | 94 and 249 | 0 | 64 and 458 |
+| 120% | 121,952 | 20 and 181 | 120,954 | 10 and 462 |
+
+We did not keep it either. An overloaded lane's split ran 46 times more slowly, and real nodes showed no gain. `bench reshard` ran three
+times each way on ten cores, at 39,000 operations a second, which was 120% of the rate that held the limits. Only one run of each
+reported within the 100 s that we gave it: no request failed without the patch, and 129 with it. That is too few to call it worse.

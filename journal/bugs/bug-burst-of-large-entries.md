@@ -40,3 +40,6 @@ Each base shard lets one write through, since none knows what the others send. S
 To do better, the index shard would have to hand out the turns. A write for several indexes would then hold a turn at one while it waited at another, and each would cost a round trip. A trial did so for entries of 64 KiB or more, and asked only a write's first index shard. That gave one turn at first, and more while turns ended within 0.4 s.
 The lag fell from over 5 s to 2.3 s, and we did not find out why it fell no further. A second large write also had to wait where it now succeeds at once, which broke two scenarios. So the trial was dropped.
 `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` is the expected failure.
+
+A second trial needed no messages. The base shards took turns by the clock, a second each, for entries of 64 KiB or more. The lag still
+reached 4.5 s, and 21 scenarios failed. It was dropped too.

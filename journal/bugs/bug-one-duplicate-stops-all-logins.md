@@ -14,3 +14,8 @@ that cannot be indexed still hold the whole rebuild up.
 
 **Test.** `TestAUniqueRebuildServesTheValuesThatAreNotShared` was the expected failure.
 `TestAUniqueRebuildThatServesListsItsDuplicatesUntilTheyAreMended` has the catalog's part.
+
+**A trial for unindexable records.** The rebuild's scan passed over them. The index then served, but gave one email two owners:
+a record whose long key made its entry too large had it, and one with a short key could claim it.
+`TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` shows that. Passing over only the records that have no valid value would
+not do so. It was not built, since the index would be ready with a gap, and the catalog would have to go on listing them.

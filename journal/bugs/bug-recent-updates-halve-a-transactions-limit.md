@@ -10,3 +10,5 @@
 of such a record still counts its old and its new form together.
 
 **Test.** `TestATransactionsLimitLeavesOutWhatIsKeptForFeedsAndRetries`.
+
+**Cost.** The largest such delete, of 31 records at one shard, took one node with `--memory 256MiB` to 302 MiB.

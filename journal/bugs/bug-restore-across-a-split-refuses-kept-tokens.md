@@ -17,3 +17,7 @@ would need each write's hash, and a session could no longer keep just one positi
 
 **Test.** `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` is an expected failure.
 `TestASessionsTokenDoesNotTellWhichChildHasItsWrites` shows that the tokens are the same.
+
+**A trial.** `Ancestor.Common` took the account of the child that had kept more. The kept write's token then passed, but so did
+the lost write's, with a page that lacked it. `TestARestoreAcrossASplitRefusesTheTokenOfALostWrite` now holds that. A token with
+its write's hash could mend this for single writes, though not for sessions. That was not built.

@@ -21,4 +21,5 @@ still comes twice, since P3 and P5 demand it in its new place.
 for another's earlier write to the same shard, or for a failover. Python's client retries until its timeout before it says so.
 
 **What is left.** `after` and DynamoDB's keys have no room for a stamp. Scans and local indexes have none either. A new build
-knows nothing of moves from before its scan.
+knows nothing of moves from before its scan, so it refuses another leader's stamp. A cursor from before a shard's first move has
+none, and passes there. `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt` is the expected failure.

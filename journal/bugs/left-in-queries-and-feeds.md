@@ -1,6 +1,6 @@
 # What is left in queries and feeds, and why
 
-These were weighed by reading. No fix was built for them. Unless another is named, the expected failures are in
+These were weighed by reading, except where a trial or a fix is named. Unless another is named, the expected failures are in
 `internal/shard/scenarios/known_test.go`.
 
 **A walk misses a row that moves behind its cursor.** No fix exists within the promises. The page before has been sent
@@ -25,3 +25,8 @@ just like one that has taken it and is about to die. `watch` therefore [keeps it
 for its next run. Two cases are left. With `--exit`, every run would then repeat those changes for good, though nothing had
 failed. And readers may hold any number of lines, so to cover them all no cursor could ever be saved.
 `--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.
+
+**A parent whose fence waits for a transaction takes no writes.** A trial let it take them for as long as that transaction was
+stuck. A parent that had been restored to before its fence then acknowledged a write while its children served, which loses it
+(`TestARestoredParentTakesNoWriteWhileItsFenceWaitsForATransaction`). [Feeds](bug-undecided-transaction-holds-earlier-changes.md)
+now give what precedes such a transaction.

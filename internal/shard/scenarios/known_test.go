@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // failsWithin returns why a call has not succeeded after some time, or nil.
@@ -142,4 +143,41 @@ func TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt(t *testing.T) {
 		missed = errors.New("neither page has the row")
 	}
 	xfail.Known(t, "a walk without a cursor misses a row that moves between its pages", missed)
+}
+
+// To go by the child that has kept more would accept this token.
+func TestARestoreAcrossASplitRefusesTheTokenOfALostWrite(t *testing.T) {
+	s := begin(t)
+	x, parent, ids := s.ready(openOrders()), s.home("ann"), s.neighbours("ann", 50)
+	r := s.split("ann").catchesUp()
+	childOf := func(id string) int { return topology.Locate(r.Children, s.hash(id)) }
+	inSibling := ids[slices.IndexFunc(ids, func(id string) bool { return childOf(id) != childOf("ann") })]
+	restoreParent, restoreSibling := parent.BackUp(), s.Shard(r.Children[childOf(inSibling)].Shard).BackUp()
+	lost := s.open(inSibling, 1).token()
+	s.open("ann", 1).succeeds()
+	r.cutsOver().Run(time.Second)
+	restoreParent()
+	restoreSibling()
+	s.Run(5 * time.Second)
+	x = x.rebuild().finish()
+	x.list(lost).gets(api.Error_INVALID)
+}
+
+// This is why a parent whose fence waits for a transaction takes no writes meanwhile. Its children may be serving.
+func TestARestoredParentTakesNoWriteWhileItsFenceWaitsForATransaction(t *testing.T) {
+	s := begin(t)
+	parent, other := s.home("bob"), s.neighbours("bob", 2)[1]
+	r := s.split("bob").catchesUp()
+	undecided := s.Hold(commits(s.home("ann")))
+	tx := s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	undecided.Await()
+	restore := parent.BackUp()
+	undecided.Release()
+	tx.succeeds()
+	r.cutsOver().Run(2 * time.Second)
+	s.put(other, `"n":1`).succeeds()
+	s.home("ann").Crash()
+	restore()
+	s.Run(5 * time.Second)
+	s.submit(parent, &wire.Request{Op: &wire.Request_Write{Write: putOf(other, `"n":2`)}}).gets(api.Error_SHARD_GONE)
 }

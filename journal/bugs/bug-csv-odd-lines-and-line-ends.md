@@ -8,7 +8,9 @@ and no-break spaces.
 **Cause.** A cell counted as swallowing rows only if every one of its lines looked like a row. The header was never looked at, and
 a short row counted as proof of quoting. Go's CSV parser drops one CR, and trims every kind of white space.
 
-**Fix.** It is enough that most lines, or twenty, look like rows. The other two files are refused, with their cause.
+**Fix.** It is enough that three quarters of the lines look like rows.
+At first twenty such lines were enough too, which refused long prose. A file with fewer has only one sound reading.
+The other two files are refused, with their cause.
 
 **Test.** New rows of `TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed`.
 

@@ -138,6 +138,17 @@ func TestAnImportEndsAsIfItWentLineByLine(t *testing.T) {
 	}
 }
 
+func TestARefusedLineStaysRefusedAfterAKill(t *testing.T) {
+	text, into := signUps(2, 100, 1, 200), newAccounts(map[int64]int64{1: 100})
+	var saved Position
+	im := into.importer()
+	im.Reached = func(at Position) error { saved = at; return nil }
+	im.Run(t.Context(), linesOf(text), Position{})
+	if at, err := into.importer().Run(t.Context(), linesOf(text), saved); err != nil || at.Refused != 1 || into.emails[2] != 0 {
+		t.Errorf("ended at %+v with %v, and the emails are %v", at, err, into.emails)
+	}
+}
+
 func TestANewUniqueIndexMakesAResumedImportPutNoLineTwice(t *testing.T) {
 	text, into := signUps(1, 100, 2, 100, 1, 200), newAccounts(map[int64]int64{})
 	var saved Position

@@ -32,9 +32,8 @@ type Batch struct {
 	// Millis and Seed give each line that is marked as sent its request id.
 	Millis int64  `json:"millis"`
 	Seed   uint64 `json:"seed,string"`
-	// Follows has the runs, as joinRuns returns them. They cannot be worked out again, since the table's records and
-	// indexes may have changed. Version 0.1.0 saved none.
-	Follows map[int]int `json:"follows,omitzero"`
+	// Runs cannot be worked out again, since the table's records and indexes may have changed. Version 0.1.0 saved none.
+	Runs *Runs `json:"runs,omitempty"`
 }
 
 type mark = byte
@@ -61,10 +60,8 @@ func (b Batch) restore(lines []*line) error {
 	if len(b.Marks) != len(lines) || strings.Trim(b.Marks, string([]byte{unwritten, sent, written, leftOut})) != "" {
 		return errMisfit
 	}
-	for i, first := range b.Follows {
-		if first < 0 || first >= i {
-			return errMisfit
-		}
+	if b.Runs != nil && !b.Runs.valid() {
+		return errMisfit
 	}
 	for i, l := range lines {
 		if l.mark = b.Marks[i]; l.mark == leftOut {

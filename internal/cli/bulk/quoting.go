@@ -14,8 +14,7 @@ import (
 const ordinaryQuotesAdvice = "if quotes are ordinary characters there, as in a database's dump, add --quotes=false"
 
 // An address of two or three lines may have a row's number of commas in each by chance. More lines seldom do.
-// A long text may have some such lines among its others, but seldom the greater number.
-const suspiciousLines, manySuspiciousLines = 4, 20
+const suspiciousLines = 4
 
 // quoting gathers what the rows of an input show of that.
 type quoting struct {
@@ -50,7 +49,7 @@ func (q *quoting) see(r row) {
 	}
 	tabs := q.separator == '\t'
 	hasRows := func(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(cell, "\t") }
-	likeRows := fitting >= manySuspiciousLines || fitting >= suspiciousLines && 2*fitting > lines
+	likeRows := fitting >= suspiciousLines && 4*fitting >= 3*lines
 	switch {
 	case tabs && slices.ContainsFunc(r.cells, hasRows), likeRows && len(q.columns) > 1:
 		q.swallowing = cmp.Or(q.swallowing, r.line)

@@ -56,7 +56,7 @@ func TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed(t *testing.T) {
 		{"id,\"Name, first\"\n  x,  y\n", CSVOptions{}, `{"id":"  x","Name, first":"  y"}`},
 		{"id, \"Name, first\"\nx, \"y\"\n", CSVOptions{}, `{"id":"x","Name, first":"y"}`},
 		{"id,a\n0,\"p,q\"\n1,\"x\n2,y\nodd\n3,z\n4,12\"\n", CSVOptions{}, "line 3 can be read in two ways"},
-		{"id,a\n1,\"x\n" + strings.Repeat("2,y\n3\n4\n", 20) + "5,12\"\n", CSVOptions{}, "line 2 can be read in two ways"},
+		{"id,a\n1,\"x\n" + strings.Repeat("Well, this\nis\nprose.\n", 70) + "\"\n", CSVOptions{}, `{"id":1,"a":"x\nWell, this`},
 		{"id\t\"a\tb\n1\tx\ty\n2\t12\"\tz\n", CSVOptions{}, "line 1 can be read in two ways"},
 		{"id\ta\tb\n1\t\"x\"\n2\t\"Heroes\"\ty\n", CSVOptions{}, "line 3 can be read in two ways"},
 		{"id,a\r1,\"x\"\r2,y\r", CSVOptions{}, "end in CR alone"},

@@ -27,7 +27,8 @@ import (
 //  1. A round's ids are saved before any is sent. After a crash its lines are sent again under the same ids, as retries.
 //  2. A line gets another id only once it is known not to have been written. A refusal may be kept under the old one.
 //  3. In a round a line is sent only after all earlier ones of its key were written. A refusal need not be kept, so
-//     after a crash the refused line could otherwise succeed, on top of its successor.
+//     after a crash the refused line could otherwise succeed, on top of its successor. For that reason a line that frees a
+//     unique value waits for all earlier ones of its run.
 //
 // A line whose id the cluster has forgotten stays in doubt.
 
@@ -66,7 +67,7 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 				marks[i] = sent
 			}
 		}
-		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64(), Follows: b.follows}
+		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64(), Runs: b.runs}
 	}
 	if err := r.Reached(ahead); err != nil {
 		return err
@@ -74,7 +75,7 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	r.at = ahead
 
 	open := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
-	setback, err := r.send(ctx, b.runs(due))
+	setback, err := r.send(ctx, b.runs.group(lines, due))
 	for _, l := range open {
 		r.count(l)
 	}
@@ -241,7 +242,7 @@ func (r *importer) try(ctx context.Context, l *line, retry bool) (*api.WriteRepl
 }
 
 // putRun stops at the first line that is neither written nor refused, and returns it.
-// By the third rule it also stops after a refused line whose key comes again.
+// By the third rule it also stops after a refused line whose key comes again, or that a line which frees a value follows.
 func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 	for i, l := range run {
 		if err := ctx.Err(); err != nil && l.answer == nil {
@@ -252,7 +253,7 @@ func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 			continue
 		}
 		rest := run[i+1:]
-		ends := slices.ContainsFunc(rest, func(later *line) bool { return later.key == l.key })
+		ends := slices.ContainsFunc(rest, func(later *line) bool { return later.key == l.key || later.frees })
 		if ends && l.mark == unwritten { // An earlier import has stopped here too, and so has sent none of the rest.
 			for _, later := range rest {
 				later.mark = unwritten

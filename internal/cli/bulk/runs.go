@@ -90,8 +90,15 @@ func queryOf(table *api.Table, key record.Doc, fields []string) *api.QueryReques
 	return query
 }
 
-// joinRuns returns the place in the batch of each line that is not the first of its run, with the place of that first.
-func joinRuns(lines []*line, old [][]string) map[int]int {
+// Runs are those of a batch. They name its lines by their places in it.
+type Runs struct {
+	// Follows gives each line the first of its run, unless it is that one.
+	Follows map[int]int `json:"follows"`
+	// Frees has those of them that may make their records give up a unique value, in order.
+	Frees []int `json:"frees"`
+}
+
+func joinRuns(lines []*line, old [][]string) *Runs {
 	// This is union-find. Each line points to an earlier one of its run, and the first to itself.
 	earlier := make([]int, len(lines))
 	first := func(i int) int {
@@ -117,20 +124,34 @@ func joinRuns(lines []*line, old [][]string) map[int]int {
 			join(i, byValue, old[i]...)
 		}
 	}
-	follows := map[int]int{}
-	for i := range lines {
+	runs, seen := &Runs{Follows: map[int]int{}}, make(map[string]bool, len(lines))
+	for i, l := range lines {
+		frees := seen[l.key] || slices.ContainsFunc(old[i], func(value string) bool { return !slices.Contains(l.values, value) })
+		seen[l.key] = true
 		if at := first(i); at != i {
-			follows[i] = at
+			if runs.Follows[i] = at; frees {
+				runs.Frees = append(runs.Frees, i)
+			}
 		}
 	}
-	return follows
+	return runs
 }
 
-// runs groups the sound lines that have a mark.
-func (b *batch) runs(m mark) [][]*line {
-	runs := make([][]*line, len(b.lines))
-	for i, l := range b.lines {
-		if first, follows := b.follows[i]; follows {
+func (r *Runs) valid() bool {
+	for i, first := range r.Follows {
+		if first < 0 || first >= i {
+			return false
+		}
+	}
+	return true
+}
+
+// group returns the sound lines that have a mark, by their runs.
+func (r *Runs) group(lines []*line, m mark) [][]*line {
+	runs := make([][]*line, len(lines))
+	for i, l := range lines {
+		if first, follows := r.Follows[i]; follows {
+			_, l.frees = slices.BinarySearch(r.Frees, i)
 			i = first
 		}
 		if l.mark == m && l.refusal == nil {

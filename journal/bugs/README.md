@@ -533,3 +533,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A taken value deadlocked a large transaction for seconds](bug-taken-value-deadlocks-a-large-transaction.md)
 - [A feed and recent updates halved a transaction's limit](bug-recent-updates-halve-a-transactions-limit.md)
 - [A set-back in a restore's last step made an empty table serve](bug-set-back-in-a-restores-last-step.md)
+- [A retry with a set in another order was invalid](bug-retry-with-a-set-in-another-order.md)
+- [Long index keys outran what a scan could look back on](bug-long-keys-outrun-a-scan.md)

@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// Digest covers what Fingerprint does, but nobody can make two writes with the same one. It is the start of the SHA-256
-// of a spelling that no other write has. Shards store it, so that spelling must not change.
+// Digest covers what Fingerprint does, but for the order of a set, and nobody can make two writes with the same one.
+// It is the start of the SHA-256 of a spelling that no other write has. Shards store it, so that spelling must not change.
 type Digest [16]byte
 
 // DigestOf returns the digest of a checked write.
@@ -134,6 +134,9 @@ func (s spelling) value(v record.Value) spelling {
 		}
 		return s.flag(err == nil).bytes(canonical)
 	case record.KindMap:
+		if v.IsSet() {
+			v = record.Set(v.Members()...)
+		}
 		return s.fields(v.Raw())
 	default: // A list, or null, which has no items.
 		for item := range v.Items() {

@@ -232,7 +232,10 @@ func isResultOfWrite(result *wire.IdempotencyRecord, w *api.WriteRequest) bool {
 // isResultOf reports whether a result is that of a write. Anybody can make two fingerprints collide, and two keys' hashes,
 // so the digest decides. It is missing only from what was stored or sent before data format 5.
 func isResultOf(result *wire.IdempotencyRecord, fingerprint uint64, digest []byte) bool {
-	return result.Fingerprint == fingerprint && (len(result.Digest) == 0 || len(digest) == 0 || bytes.Equal(result.Digest, digest))
+	if len(result.Digest) > 0 && len(digest) > 0 {
+		return bytes.Equal(result.Digest, digest)
+	}
+	return result.Fingerprint == fingerprint
 }
 
 // recallReturned gives a write the records that the answer to its earlier try had.

@@ -130,3 +130,16 @@ func TestARefusalThatIsSentAgainHasTheRecordThatCausedIt(t *testing.T) {
 		check()
 	}
 }
+
+func TestTheTriesOfOneCallMayListASetInAnyOrder(t *testing.T) {
+	s := begin(t)
+	for _, send := range []func(string, *api.WriteRequest) *call{s.write, s.transactAlone} {
+		id := s.newID(0)
+		try := func(members string, retry bool) *call {
+			return send("ann", under(id, putOf("ann", `"tags":{"$set":[%s]}`, members), retry))
+		}
+		try("9,10", false).succeeds()
+		try("10,9", true).succeeds()
+		try("10,8", true).gets(api.Error_INVALID)
+	}
+}

@@ -15,8 +15,12 @@ import (
 // A reply that is made of both their pages could so lack it. Hence a leader remembers the entries that have left for
 // other values, and a page that looks back checks their records too. Package lookback says how far it must look.
 
-// maxDepartureBytes bounds what a leader remembers.
-const maxDepartureBytes = 1 << 20
+const (
+	// maxDepartureBytes bounds what a leader remembers. The longest keys fill that within an ordinary lag,
+	// so it may be passed a few times over for those that have left lately.
+	maxDepartureBytes, maxLateBytes = 1 << 20, 4 << 20
+	lately                          = 3 * time.Second
+)
 
 type departures struct {
 	all   []departure // the oldest first
@@ -38,7 +42,10 @@ func (d *departures) note(change *wire.Mutation, now time.Duration) {
 }
 
 func (d *departures) trim(now time.Duration) {
-	for len(d.all) > 0 && (d.bytes > maxDepartureBytes || now-d.all[0].at > schema.MaxLookBack) {
+	for len(d.all) > 0 {
+		if age := now - d.all[0].at; d.bytes <= maxDepartureBytes && age <= schema.MaxLookBack || d.bytes <= maxLateBytes && age <= lately {
+			return
+		}
 		oldest := fifo.Pop(&d.all)
 		d.bytes, d.since = d.bytes-len(oldest.key)-candidateBytes/2, oldest.at
 	}

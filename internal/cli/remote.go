@@ -47,6 +47,7 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 	// journal entry treats it.
 	asJSON := flags.Bool("json", false, "print JSON, as the HTTP API does")
 	addCredentials := credentialFlags(flags)
+	flags.VisitAll(refuseSpacesInList)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config := client.Config{Addresses: strings.Split(*addresses, ","), Timeout: *timeout}
 		if err := addCredentials(&config); err != nil {

@@ -535,3 +535,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A set-back in a restore's last step made an empty table serve](bug-set-back-in-a-restores-last-step.md)
 - [A retry with a set in another order was invalid](bug-retry-with-a-set-in-another-order.md)
 - [Long index keys outran what a scan could look back on](bug-long-keys-outrun-a-scan.md)
+- [`CreateTable` was made twice across the rise of the format](bug-create-table-twice-across-the-rise.md)
+- [Two lists of names were taken apart wrongly](bug-names-taken-apart-wrongly.md)

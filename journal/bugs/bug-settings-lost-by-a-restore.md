@@ -13,3 +13,7 @@ only a step in the changelog. We weighed refusing the old program its hold on su
 would then stop backing up every table, which is worse.
 
 **Test.** `TestDoubts/fewer_nodes`, which failed on both counts without the fix.
+
+**Later.** The old program does keep labels. So DynamoDB's protocol now gives a table a label for each index with plain names, by which
+the new program completes an old manifest. An index that asks our own API for `plain_names` gets none.
+`TestABackupByTheLastReleaseKeepsThePlainNamesOfAnIndex` was an expected failure, and passes.

@@ -75,6 +75,10 @@ func records(s shell) {
 	s.ok("get notes id=1 --json", `^\{"record":\{"id":1,"title":"hello","zip":"007","price":19.90\},"version":`+version+`\}\n$`)
 	s.fails(`put notes {"id":1} --if-absent`, `condition_failed`)
 	s.ok("update notes id=1 --set title=bye --remove zip --if-version "+version, `title +bye\nprice +19.90\nCommitted`)
+	spaced := s.command("update notes id=1")
+	if spaced.Args = append(spaced.Args, "--remove", "a, title"); spaced.Run() == nil {
+		s.Error("a name was taken with the space before it")
+	}
 	s.fails("update notes id=1 --set title=no --if-version 0", `condition_failed`)
 	s.fails("update notes id=1 --set title=no --if-version=", `invalid argument`)
 	s.fails("put notes title=keyless", `invalid: .*"id"`)

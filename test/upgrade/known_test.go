@@ -53,11 +53,9 @@ func TestABackupByTheLastReleaseKeepsThePlainNamesOfAnIndex(t *testing.T) {
 	if !keptBy(this) {
 		t.Fatal("even a backup by this release loses them")
 	}
-	var lost error
 	if !keptBy(oldRelease(t, version.Format4)) {
-		lost = errors.New("the restored index takes a.b for a path")
+		t.Error("the restored index takes a.b for a path")
 	}
-	xfail.Known(t, "a backup by 0.1.0 loses an index's plain_names", lost)
 }
 
 // The node was down during the revocation, and hears nobody afterwards. So the others' release makes no difference.

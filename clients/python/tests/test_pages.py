@@ -35,6 +35,11 @@ class PagesTest(unittest.TestCase):
             with replying(STOPPED, {"rows": [], "lag_ms": 0}):
                 self.assertRaises(ledgerline.NotCurrent, table.index("x").lookup, {"a": 1})
 
+    def test_a_name_is_not_taken_for_its_letters(self) -> None:
+        with replying(LAST) as call:
+            list(ledgerline.Client(["127.0.0.1:1"]).table("t").scan(project="name"))
+        self.assertEqual(call.call_args.kwargs["project"], "name")
+
     def test_every_page_has_the_options_that_were_given_as_generators(self) -> None:
         index = ledgerline.Client(["127.0.0.1:1"]).table("t").index("x")
         with replying(STOPPED, LAST) as call:

@@ -24,6 +24,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 const (
@@ -169,6 +170,13 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 	m := &Manifest{stored: sealed}
 	if err := json.Unmarshal(body, m); err != nil || m.Format < firstFormat || m.Format > datedFormat || slices.Contains(m.Copies, nil) {
 		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
+	}
+	if m.Format == firstFormat {
+		for _, c := range m.Copies {
+			for _, defined := range c.Schemas {
+				schema.RecoverPlainNames(defined.Table.Table)
+			}
+		}
 	}
 	return m, nil
 }

@@ -296,6 +296,7 @@ func (r *createTableRequest) table(createdMs int64, format uint32) (*api.CreateT
 	err := r.addIndexes(t, k)
 	for _, x := range t.Indexes {
 		takeNamesAsPlain(t.Key, x.Definition, format)
+		t.Labels = append(t.Labels, schema.LabelsOfPlainNames(x)...)
 	}
 	return t, err
 }

@@ -17,8 +17,6 @@ import (
 const (
 	streamLabel = schema.StreamLabel
 	streamKeepS = 24 * 60 * 60
-	// namesPastMark ends the label of a stream that has begun at data format 5 or later.
-	namesPastMark = " past"
 	// maxStreamShards is as many as one reply of DescribeStream may list.
 	maxStreamShards = 100
 )
@@ -58,7 +56,7 @@ func (s *streamSpec) label(others labelled, createdMs int64, ownsFeed bool, form
 	shards = min(max(shards, 1), maxStreamShards)
 	value := fmt.Sprintf("%s %d %d %t", *s.StreamViewType, shards, createdMs, ownsFeed)
 	if !version.Lacks(format, version.Format5) {
-		value += namesPastMark
+		value += schema.NamesPastMark
 	}
 	return &api.Label{Name: streamLabel, Value: value}
 }
@@ -70,7 +68,7 @@ func (t table) stream() *streamSettings {
 	if err != nil || t.Changes == nil || s.shards > maxStreamShards {
 		return nil
 	}
-	s.namesPast = strings.HasSuffix(labels.get(streamLabel), namesPastMark)
+	s.namesPast = strings.HasSuffix(labels.get(streamLabel), schema.NamesPastMark)
 	if s.createdMs == 0 {
 		s.createdMs, _ = strconv.ParseInt(labels.get(createdLabel), 10, 64)
 	}

@@ -156,6 +156,9 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if err == nil {
 		err = c.setLabels(t, u.set, u.remove)
 	}
+	if err == nil { // This is a change of its own, so that the one before has the same id at any data format.
+		err = c.labelPlainNames(t, u.index)
+	}
 	if err == nil {
 		err = c.switchStream(t, ofStream)
 	}
@@ -163,6 +166,13 @@ func (c *call) updateTable(r *updateTableRequest) error {
 		return err
 	}
 	return c.answerTable("TableDescription", t.Name)
+}
+
+func (c *call) labelPlainNames(t table, change *api.AlterRequest) error {
+	if name := schema.PlainNamesLabel + change.GetDropIndex().GetIndex(); labelled(t.Labels).get(name) != "" {
+		return c.setLabels(t, nil, []string{name})
+	}
+	return c.setLabels(t, schema.LabelsOfPlainNames(change.GetCreateIndex()), nil)
 }
 
 // plan refuses no retry for what an earlier try may have done. The catalog knows that by the change's id.

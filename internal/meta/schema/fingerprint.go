@@ -3,6 +3,7 @@ package schema
 import (
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -83,6 +84,7 @@ func AlterFingerprint(req *api.AlterRequest) uint64 {
 	req.SeenVersion, req.IfTable, req.IfTableVersion = 0, 0, 0
 	if req.Stamped {
 		req.RequestMs = 0
+		spellAsAtFormat4(req)
 	}
 	for _, label := range req.GetCreateTable().GetLabels() {
 		if label.GetName() == CreatedLabel {
@@ -95,6 +97,25 @@ func AlterFingerprint(req *api.AlterRequest) uint64 {
 	}
 	encoded, _ := req.MarshalVT() // It fails only for a buffer of the wrong size.
 	return chain(xxhash.Sum64(encoded), where)
+}
+
+// spellAsAtFormat4 takes out what DynamoDB's protocol adds to a change from data format 5 on. A call's tries may lie on both sides of that.
+func spellAsAtFormat4(req *api.AlterRequest) {
+	table := req.GetCreateTable()
+	for _, x := range append(slices.Clip(table.GetIndexes()), req.GetCreateIndex()) {
+		if def := x.GetDefinition(); def != nil {
+			def.PlainNames = false
+		}
+	}
+	if table == nil {
+		return
+	}
+	table.Labels = slices.DeleteFunc(table.Labels, func(l *api.Label) bool { return strings.HasPrefix(l.GetName(), PlainNamesLabel) })
+	for _, label := range table.Labels {
+		if label.GetName() == StreamLabel {
+			label.Value = strings.TrimSuffix(label.Value, NamesPastMark)
+		}
+	}
 }
 
 // ValueFingerprint is the same for equal values, in whatever order their maps have their fields.

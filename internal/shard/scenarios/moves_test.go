@@ -179,9 +179,9 @@ func TestAPageSaysThatLongKeysHaveOutrunItsMemoryOfMoves(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
 	s.Run(time.Minute)
-	for i := range 600 {
+	for i := range 2400 {
 		s.put("ann", `"merchant":%d,"open":true,"at":"%04000d"`, 1+i%2, i).succeeds()
-		if i == 10 || i == 599 {
+		if i == 10 || i == 2399 {
 			page := orders.query(&api.QueryRequest{LookBackMs: 50_000}).succeeds().reply.GetQuery()
 			s.expect(page.ForgottenMs > 0 == (i > 10), "after %d moves it has forgotten %d ms", i, page.ForgottenMs)
 		}

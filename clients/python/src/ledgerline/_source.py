@@ -111,7 +111,8 @@ class SourceCalls:
         if "filter" in options:
             options["filter"] = spell(options["filter"])
         for name in options.keys() & {"tokens", "project"}:
-            options[name] = options[name] and tuple(options[name])
+            if options[name] and not isinstance(options[name], str):  # The node refuses that, but not its letters.
+                options[name] = tuple(options[name])
         return self._scan_page(**options) if match is None else self._query(match, **options)
 
     def _count(self, /, match: Fields | None = None, **options: Any) -> Steps[int]:

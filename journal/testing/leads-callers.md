@@ -16,3 +16,4 @@
 | Go's `RetryOf` is refused for an id of the last release's client. | [Fixed](../bugs/bug-retry-has-another-form.md) once the cluster is at format 5. | `TestTheTriesOfOneCallMayHaveEitherFormOfItsCondition`, and not with that client |
 | Looking back gives up when the lag is unknown or over 2 s. | Meant: the reply reports that lag, and P5 then promises no more. | By reading only |
 | Python's warning of an inexact count shows once in a process. | So it does, as any warning under Python's default filter. Not changed. | By reading only |
+| A retried `BatchWriteItem` reports a completed write as unprocessed. | Not real: a retry is in doubt from its start, so a refusal that no shard has logged becomes `outcome_unknown`, which fails the whole call. | By reading only |

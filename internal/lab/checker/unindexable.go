@@ -91,7 +91,7 @@ func (c *checker) checkInvalid() {
 func (c *checker) mayRefuse(t *table, w *history.Op, old history.Record) bool {
 	record, ok := outcome(w, old)
 	refuses := func(x *index) bool { return x.table == t && w.Sent <= x.gone && x.mayBeUnindexable(record) }
-	fails := !ok && w.Kind == history.KindUpdate && (old != nil || w.Upsert) && (old == nil || !w.IfAbsent) && passes(w.Condition, old)
+	fails := (!ok || setsOnePathTwice(w)) && w.Kind == history.KindUpdate && (old != nil || w.Upsert) && (old == nil || !w.IfAbsent) && passes(w.Condition, old)
 	return fails || slices.ContainsFunc(c.indexes, refuses)
 }
 

@@ -201,3 +201,15 @@ func changed(v any, changes []spot) any {
 	maps.DeleteFunc(r, func(_ string, v any) bool { return v == absent{} })
 	return history.NewMap(r)
 }
+
+// setsOnePathTwice is true of an update that data format 5 refuses whatever the record has.
+func setsOnePathTwice(w *history.Op) bool {
+	for _, a := range w.Actions {
+		for name := range w.Fields {
+			if (a.Op == api.Action_SET || a.Op == api.Action_ADD) && strings.Contains(name, ".") && strings.HasPrefix(a.Path.Dotted+".", name+".") {
+				return true
+			}
+		}
+	}
+	return false
+}

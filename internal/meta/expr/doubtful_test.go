@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-func TestNoUpdateSetsAPathInBothItsForms(t *testing.T) {
+func TestNoActionSetsAPathThatIsAlsoSetByName(t *testing.T) {
 	add := []*api.Action{act(api.Action_ADD, "a.b", value(`2`))}
 	for _, c := range []struct {
 		old, set string
@@ -22,8 +22,8 @@ func TestNoUpdateSetsAPathInBothItsForms(t *testing.T) {
 		{old: `{"a":{}}`, set: `{}`, remove: []string{"a.b"}, actions: add, want: `{"a":{"b":2}}`},
 		{old: `{"a":{"b":1}}`, set: `{}`, remove: []string{"a.b"}, actions: add},
 		{old: `{}`, set: `{"a.b":{}}`, actions: []*api.Action{act(api.Action_SET, "a.b.c", value(`2`))}},
-		{old: `{}`, set: `{"a":{"b":1},"a.b":2}`},
-		{old: `{"a":0}`, set: `{"a.b":2,"a":{"b":1}}`},
+		{old: `{}`, set: `{"a":{"b":1},"a.b":2}`, want: `{"a":{"b":1},"a.b":2}`},
+		{old: `{"a":0}`, set: `{"a.b":2,"a":{"b":1}}`, want: `{"a":{"b":1},"a.b":2}`},
 		{old: `{}`, set: `{"a.c":1}`, actions: add, want: `{"a.c":1,"a":{"b":2}}`},
 		{old: `{}`, set: `{"a":[1],"a.b":2}`, want: `{"a":[1],"a.b":2}`},
 		{old: `{}`, set: `{"a":{"c":1},"a.b":2}`, want: `{"a":{"c":1},"a.b":2}`},

@@ -81,13 +81,13 @@ type updater struct {
 
 // Update returns what a checked update makes of a record. The result has passed record.Check.
 func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, error) {
-	inner, fresh := dottedNames(doc, w)
+	inner := innerNames(doc, w)
 	e.begin(doc)
 	if len(w.Actions) == 0 && len(inner) == 0 {
 		if doc = record.Update(doc, w.Fields, w.Remove); doc.TooLarge() {
 			return nil, tooLarge()
 		}
-		return e.unambiguous(doc, fresh)
+		return doc, nil
 	}
 	u := &updater{Evaluator: new(*e), innerNames: inner}
 	err := u.end(u.plan(w))
@@ -104,48 +104,34 @@ func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, err
 		const text = "the update would leave a map whose only key is %s, with a list of one type, and Ledgerline reserves that for sets"
 		return nil, invalid(text, record.SetName)
 	}
-	return e.unambiguous(doc, fresh)
+	return doc, nil
 }
 
 // isDotted is false for an action that gives its path as exact steps, as all of DynamoDB's do. That protocol has
 // maps and sets as two types, so such an action never makes the one of the other.
 func isDotted(a *api.Action) bool { return a.Path.Dotted != "" }
 
-// unambiguous returns an update's result, unless a new top-level field with dots in its name has a twin inside a map.
-// The old record had no such map, or the name would have entered it. So the update has set one path twice.
-func (e *Evaluator) unambiguous(doc record.Doc, fresh []string) (record.Doc, error) {
-	if len(fresh) == 0 || !e.hasFormat5() {
-		return doc, nil
+// setsTwice reports whether an action creates a value at or under a path that is also the name of a field to set.
+// In a record that has neither, the name and the path lead to two places, so their overlap would go unnoticed.
+func (u *updater) setsTwice(a *api.Action, set record.Doc) bool {
+	if a.Op != api.Action_SET && a.Op != api.Action_ADD || !u.hasFormat5() || !strings.Contains(a.Path.Dotted, ".") {
+		return false
 	}
-	fields := map[string]record.Value{}
-	for name, v := range doc.All() {
-		fields[string(name)] = v
-	}
-	for _, name := range fresh {
-		for end := range min(len(name), maxOuterNameBytes) {
-			if name[end] != '.' || fields[name[:end]].Kind() != record.KindMap || fields[name] == nil {
-				continue
-			}
-			twins, passed := AppendValues(nil, fields[name[:end]].Raw(), name[end+1:])
-			if !e.spend(passed) || len(twins) > 0 {
-				return nil, e.end(about(&api.Action{Path: &api.Path{Dotted: name}}, overlap()))
-			}
+	for name := range set.All() {
+		if _, enters := Below(a.Path.Dotted, name); !u.spend(1) || enters && bytes.IndexByte(name, '.') >= 0 || a.Path.Dotted == string(name) {
+			return true
 		}
 	}
-	return doc, nil
+	return false
 }
 
 // ReachesInside reports whether a name that an update sets or removes is a path into one of a record's fields.
-func ReachesInside(doc record.Doc, w *api.WriteRequest) bool {
-	inner, _ := dottedNames(doc, w)
-	return len(inner) > 0
-}
+func ReachesInside(doc record.Doc, w *api.WriteRequest) bool { return len(innerNames(doc, w)) > 0 }
 
-// dottedNames returns the names to set or remove that are paths. A name is that of a top-level field, dots and all,
+// innerNames returns the names to set or remove that are paths. A name is that of a top-level field, dots and all,
 // unless the record lacks such a field and has a map or a list that the name enters, as "a.b" does in {"a": {}}.
 // Data format 3 refuses just that case, so every update that it takes means the same here.
-// It also returns the other names with dots that the record lacks.
-func dottedNames(doc record.Doc, w *api.WriteRequest) (inner map[string]bool, fresh []string) {
+func innerNames(doc record.Doc, w *api.WriteRequest) map[string]bool {
 	var dotted []string
 	for name := range record.Doc(w.Fields).All() {
 		if bytes.IndexByte(name, '.') >= 0 {
@@ -158,7 +144,7 @@ func dottedNames(doc record.Doc, w *api.WriteRequest) (inner map[string]bool, fr
 		}
 	}
 	if len(dotted) == 0 {
-		return nil, nil
+		return nil
 	}
 	nests, inner := map[string]bool{}, map[string]bool{}
 	for name, v := range doc.All() {
@@ -173,11 +159,8 @@ func dottedNames(doc record.Doc, w *api.WriteRequest) (inner map[string]bool, fr
 				inner[name] = true
 			}
 		}
-		if !inner[name] {
-			fresh = append(fresh, name)
-		}
 	}
-	return inner, fresh
+	return inner
 }
 
 func (u *updater) plan(w *api.WriteRequest) *api.Error {
@@ -192,6 +175,9 @@ func (u *updater) plan(w *api.WriteRequest) *api.Error {
 		}
 	}
 	for _, a := range w.Actions {
+		if u.setsTwice(a, w.Fields) {
+			return about(a, overlap())
+		}
 		if err := u.act(a); err != nil {
 			return err
 		}

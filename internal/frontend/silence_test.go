@@ -36,7 +36,7 @@ func TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch(t *testing.T) {
 	}
 }
 
-// None of its partners hears it either, since they are stalled too.
+// None of its partners hears it either, since they are stalled too. A restarted node leads no shard in so short a life.
 func TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {

@@ -450,6 +450,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [During an upgrade, tables with feeds took no writes without the catalog](bug-no-time-in-an-upgrade.md)
 - [A backup did not fit a cluster like its own](bug-backup-does-not-fit-its-cluster.md)
 - [After a restore, a leader promoted a voter that no longer existed](bug-deleted-voter-is-promoted.md)
+- [Nodes could serve between two probes of a give-up](bug-writes-between-two-probes.md)
+- [What is left in recovery (open)](left-in-recovery.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)

@@ -8,7 +8,7 @@
 
 **The fix.** Probes go out every 100 ms, and a gap of over 750 ms at any time refuses the command.
 
-**What is left.** A stall of under 0.75 s still passes, and so does one after the watch, while the order is on its way. To close the first, every restarted majority would have to wait a second before it confirms a write. That is not built.
+**What is left.** A stall of under 0.75 s still passes, and so does one after the watch, while the order is on its way. To close the first, every restarted majority would have to wait a second before it confirms a write. That was [built later](bug-writes-between-two-probes.md).
 
 **The test** is `TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch`.
 

@@ -14,5 +14,6 @@ gains a member that answers, it makes all checks again and gives the order once 
 by then. So the order lapses if they are heard, or if the watching node stalls or restarts. `status` then offers it again.
 
 **Test.** `TestAGiveUpReachesAMemberOfTheCatalogThatItsNodeDidNotKnow`. The first test has its `--away-after=4s` back.
+Both repeat the command only if the node's log says that it has stalled.
 
 **Cost.** Ten probes a second for each lost node, while the catalog is down.

@@ -1,6 +1,7 @@
 # Cases of recovery that we looked at again, and did not fix
 
 All were found by reading the documents and the journal. No fix was built for any of them; these are the arguments.
+[A later list](left-in-recovery.md) has the attempts that followed.
 
 | Case | Why it stays | Expected failure |
 |---|---|---|

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -249,4 +250,71 @@ func TestAPairThatWasGivenUpBehindACutStopsServing(t *testing.T) {
 		broken, w.err = w.err, nil
 	}
 	xfail.Known(t, "nodes that are given up behind a cut go on serving", broken)
+}
+
+// A give-up's probes may be 750 ms apart, and every other node may be stalled meanwhile. A pair that runs only for so
+// long goes unnoticed, so it must confirm nothing.
+func TestAPairThatRunsOnlyBetweenTwoProbesOfAGiveUpServesNothing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		id := w.makeOneShard()
+		pair := w.othersThan(w.machines[seed%3])
+		w.cutOffTogether(pair)
+		for _, m := range pair {
+			m.crash(false)
+		}
+		w.sleep(time.Second)
+		for _, m := range pair {
+			m.boot()
+		}
+		for until := w.now + 750*time.Millisecond; w.now < until && w.err == nil; w.sleep(10 * time.Millisecond) {
+			for _, m := range pair {
+				note := func(reply *wire.Reply) {
+					if reply.Error == nil && w.now < until {
+						w.fail("%s serves already", m)
+					}
+				}
+				p, read := m.process, &wire.Request{TimeoutMs: 1000, Op: &wire.Request_Read{Read: &wire.Read{}}}
+				p.do(func() { p.host.Submit(id, read, nil, note) })
+			}
+		}
+		if !w.leadsAndAnswers(id, pair...) {
+			w.fail("the pair does not serve later either")
+		}
+	}
+}
+
+// A snapshot of a machine's memory has the marker, which then vouches for the old disk.
+func TestAMachineWhoseMemoryWasSetBackElectsNobody(t *testing.T) {
+	t.Parallel()
+	lossAfter := func(withMemory bool) (lost error) {
+		w, id := worldWithOneShard(t, 3)
+		leader := w.truths[id].leader().machine
+		others := w.othersThan(leader)
+		resumed, behind := others[0], others[1]
+		// A marker must not be copied by assignment, but a hypervisor does just that.
+		live := reflect.ValueOf(resumed.marker).Elem()
+		disk, memory := resumed.copyDisk(), reflect.ValueOf(live.Interface())
+		behind.crash(false)
+		if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+			t.Fatal(err)
+		}
+		leader.crash(false)
+		resumed.crash(true)
+		if resumed.disk = disk; withMemory {
+			live.Set(memory)
+		}
+		w.sleep(time.Second)
+		resumed.boot()
+		behind.boot()
+		if w.sleep(5 * time.Second); w.err != nil && strings.Contains(w.err.Error(), "differ at entry") {
+			lost, w.err = w.err, nil
+		}
+		return lost
+	}
+	if lost := lossAfter(false); lost != nil {
+		t.Fatalf("an old disk alone: %v", lost)
+	}
+	xfail.Known(t, "a snapshot of a machine's memory can lose writes", lossAfter(true))
 }

@@ -18,9 +18,9 @@ import (
 	"time"
 )
 
-// steadyAfter is how long a process must have run without a break before that counts as being present. A shorter life
+// SteadyAfter is how long a process must have run without a break before that counts as being present. A shorter life
 // may fall between two probes of a give-up, as those of a process that keeps crashing would.
-const steadyAfter = time.Second
+const SteadyAfter = time.Second
 
 // Config is what a Tracker works with.
 type Config struct {
@@ -82,10 +82,10 @@ func (t *Tracker) Tick() {
 	defer t.mu.Unlock()
 	now := t.cfg.Uptime()
 	t.notice(now)
-	if now-t.tickedAt > steadyAfter/2 {
+	if now-t.tickedAt > SteadyAfter/2 {
 		t.runningSince = now
 	}
-	if t.tickedAt = now; now-t.runningSince >= steadyAfter {
+	if t.tickedAt = now; now-t.runningSince >= SteadyAfter {
 		t.presentAt.Store(int64(now))
 		t.store()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,7 @@ import (
 type absences struct {
 	*absence.Tracker
 	catalogHeard atomic.Uint64
+	campaignFrom time.Duration
 }
 
 func (a *absences) SetCatalogHeard(number uint64) { a.catalogHeard.Store(number) }
@@ -35,6 +37,11 @@ func (h *Host) openLogAndTrackAbsences() {
 		Long: cmp.Or(cfg.LongAbsence, api.LongAbsence), Uptime: cfg.Uptime, Store: cfg.Marker.SetPresentAt,
 	}
 	h.absences.Tracker = absence.NewTracker(tracking, presentAt, absent, known)
+	// Nodes that restart without an absence ask nobody before they serve. They must not confirm writes in a life so
+	// short that it fits between two probes of a give-up.
+	if !c.firstRun && !h.absences.Lasts() {
+		h.absences.campaignFrom = c.Now() + absence.SteadyAfter
+	}
 }
 
 // withoutAbsentSupport takes the envelopes of a node that was absent. If this one was too, both may have been given

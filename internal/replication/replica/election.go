@@ -393,6 +393,10 @@ func (r *replica) campaign() {
 	if !r.normal() || r.rejoin.RecoverIfStranded() {
 		return
 	}
+	if from := r.set.CampaignFrom; r.set.Lane.Now() < from {
+		r.campaignAt = from + time.Duration(r.rank())*startDelay
+		return
+	}
 	if wait := r.stopPromising(); wait > 0 {
 		r.campaignAt = r.set.Lane.Now() + wait
 		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })

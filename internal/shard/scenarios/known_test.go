@@ -44,6 +44,26 @@ func TestAMergeThatWaitsForOneParentTakesWritesToTheOthers(t *testing.T) {
 	xfail.Known(t, "a merge waits for one parent", s.put("bob", `"n":1`).failsWithin(timeout))
 }
 
+// The children hear the same whether or not the parent took a last write, so they serve in neither case.
+func TestChildrenServeThoughTheirParentIsLostAtTheCutover(t *testing.T) {
+	for name, lastWrite := range map[string]bool{"quiet": false, "after a last write": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.put("ann", `"n":1`).succeeds()
+			parent := s.home("ann")
+			r := s.split("ann").catchesUp()
+			s.Hold(of(parent, sent(pull)))
+			if s.Run(time.Second); lastWrite {
+				s.put("ann", `"n":2`).succeeds()
+			}
+			r.cutsOver()
+			parent.Crash()
+			s.Run(time.Minute)
+			xfail.Known(t, "a split that has lost its parent never serves", s.get("ann").failsWithin(timeout))
+		})
+	}
+}
+
 // The table's shards enforce an index until its own shards have logged that they answer no more lookups.
 func TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn(t *testing.T) {
 	s, x := annSignedUp(t)

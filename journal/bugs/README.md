@@ -308,6 +308,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
 - [One damaged birthmark and a power cut needed an operator](bug-one-damaged-birthmark.md)
 - [Copies to a slow node held up those to all others](bug-slow-copy-holds-up-others.md)
+- [An index's spreads vanished from its status during a hand-over](bug-spreads-vanish-at-a-hand-over.md)
 - [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
@@ -535,3 +536,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A taken value deadlocked a large transaction for seconds](bug-taken-value-deadlocks-a-large-transaction.md)
 - [A feed and recent updates halved a transaction's limit](bug-recent-updates-halve-a-transactions-limit.md)
 - [A set-back in a restore's last step made an empty table serve](bug-set-back-in-a-restores-last-step.md)
+- [A retry with a set in another order was invalid](bug-retry-with-a-set-in-another-order.md)
+- [Long index keys outran what a scan could look back on](bug-long-keys-outrun-a-scan.md)
+- [`CreateTable` was made twice across the rise of the format](bug-create-table-twice-across-the-rise.md)
+- [Two lists of names were taken apart wrongly](bug-names-taken-apart-wrongly.md)

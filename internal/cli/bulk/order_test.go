@@ -138,6 +138,14 @@ func TestAnImportEndsAsIfItWentLineByLine(t *testing.T) {
 	}
 }
 
+// Version 0.1.0 saved no runs, and joined only the lines that it had yet to settle.
+func TestALineThatIsSettledJoinsNoRuns(t *testing.T) {
+	lines := []*line{{key: "a", values: []string{"x"}, mark: written}, {key: "a", mark: sent}, {key: "b", values: []string{"x"}, mark: sent}}
+	if runs := joinRuns(lines, make([][]string, 3)).group(lines, sent); len(runs) != 2 {
+		t.Errorf("there are %d runs", len(runs))
+	}
+}
+
 func TestARefusedLineStaysRefusedAfterAKill(t *testing.T) {
 	text, into := signUps(2, 100, 1, 200), newAccounts(map[int64]int64{1: 100})
 	var saved Position

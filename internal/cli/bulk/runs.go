@@ -118,7 +118,7 @@ func joinRuns(lines []*line, old [][]string) *Runs {
 	}
 	byKey, byValue := make(map[string]int, len(lines)), make(map[string]int, len(lines))
 	for i, l := range lines {
-		if earlier[i] = i; l.key != "" {
+		if earlier[i] = i; l.open() && l.refusal == nil {
 			join(i, byKey, l.key)
 			join(i, byValue, l.values...)
 			join(i, byValue, old[i]...)

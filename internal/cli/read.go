@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -99,28 +97,16 @@ func scanCommand() *cobra.Command {
 			s.Limit = 0
 			return r.showCount(index.ScanCount(ctx, s))
 		}
-		result, err := fillPage(len(args) > 1, s.Cursor, s.Limit, func(cursor string, limit int) (client.Page, error) {
-			s.Cursor, s.Limit = cursor, limit
-			return index.ScanPage(ctx, s)
-		})
+		scan := pageScan{Scan: s, read: index.ScanPage, count: index.ScanCount}
+		if len(args) > 1 {
+			scan.key = func() []string { return r.view(ctx).TableNamed(args[0]).GetKey() }
+		}
+		result, err := scan.page(ctx)
 		if err != nil {
 			return err
 		}
 		return r.show(newPage(result), func() { r.page(result, "") })
 	})
-}
-
-// fillPage goes on from pages of a table's scan that stop early, and joins them into one that does not. No record moves between them.
-// An index's rows do, so its page stays as it is.
-func fillPage(ofIndex bool, cursor string, limit int, read func(cursor string, limit int) (client.Page, error)) (client.Page, error) {
-	all, err := read(cursor, limit)
-	for err == nil && all.StoppedEarly && !ofIndex {
-		var next client.Page
-		next, err = read(all.Cursor, schema.PageLimit(uint32(min(limit, schema.MaxLimit)))-len(all.Rows))
-		next.Rows, next.Lag, next.LagKnown = slices.Concat(all.Rows, next.Rows), max(all.Lag, next.Lag), all.LagKnown && next.LagKnown
-		all = next
-	}
-	return all, err
 }
 
 func (p printer) showCount(count uint64, err error) error {

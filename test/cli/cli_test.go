@@ -104,7 +104,7 @@ func records(s shell) {
 func sparse(s shell) {
 	var lines []byte
 	for id := range 5000 {
-		lines = fmt.Appendf(lines, "{\"id\":%d,\"m\":1}\n", id)
+		lines = fmt.Appendf(lines, "{\"id\":%d,\"m\":1,\"n\":%[1]d}\n", id)
 	}
 	if err := os.WriteFile(filepath.Join(s.dir, "rows.jsonl"), lines, 0o600); err != nil {
 		s.Fatal(err)
@@ -113,7 +113,7 @@ func sparse(s shell) {
 	s.ok("import sparse rows.jsonl", ``)
 	s.ok("index create sparse by_m --partition m --shards 1", `ready`)
 	s.ok("query sparse by_m m=1 --filter vip=true", `0 rows.*stopped early; for more`)
-	s.ok("scan sparse by_m --filter vip=true", `0 rows.*stopped early; for more`)
+	s.ok("scan sparse by_m --filter n=4999", `4999.*\(1 row\)`)
 }
 
 func messages(s shell) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -99,7 +100,7 @@ func scanCommand() *cobra.Command {
 		}
 		scan := pageScan{Scan: s, read: index.ScanPage, count: index.ScanCount}
 		if len(args) > 1 {
-			scan.key = func() []string { return r.view(ctx).TableNamed(args[0]).GetKey() }
+			scan.key = sync.OnceValue(func() []string { return keyOfRows(r.view(ctx), args[0], args[1]) })
 		}
 		result, err := scan.page(ctx)
 		if err != nil {

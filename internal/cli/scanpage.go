@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -18,27 +19,27 @@ type pageScan struct {
 	client.Scan
 	read  func(context.Context, client.Scan) (client.Page, error)
 	count func(context.Context, client.Scan) (uint64, error)
-	// key returns the fields of the table's key. It is nil unless an index is scanned.
+	// key returns the fields that no two rows share, if those are known. It is nil unless an index is scanned.
 	key func() []string
 }
 
 // page joins a table's pages as they come, since no record moves between those. An index's row can, and is then in two or in none.
-// So its pages count only once two walks in a row have found the same records, and all that the index counts.
+// So its pages count only once two walks have found the same records, and all that the index counts.
 // If the rows never stand still for so long, the first page is returned as it is, with its cursor.
 func (s pageScan) page(ctx context.Context) (first client.Page, err error) {
 	var all client.Page
-	var before []string
-	for walk := range maxWalks {
+	var before [][]string
+	for range maxWalks {
 		if first, all, err = s.walk(ctx); err != nil || s.key == nil || !first.StoppedEarly {
 			return all, err
 		}
 		ids, distinct := s.identify(all.Rows)
-		if walk > 0 && distinct && slices.Equal(ids, before) {
+		if distinct && slices.ContainsFunc(before, func(earlier []string) bool { return slices.Equal(ids, earlier) }) {
 			if whole, err := s.hasAllCounted(ctx, all); whole || err != nil {
 				return all, err
 			}
 		}
-		before = ids
+		before = append(before, ids)
 	}
 	return first, nil
 }
@@ -85,4 +86,13 @@ func (s pageScan) hasAllCounted(ctx context.Context, all client.Page) (bool, err
 		err = nil
 	}
 	return count == uint64(len(all.Rows)), err
+}
+
+// keyOfRows returns nil for an index over a list, which has a record once for each element.
+func keyOfRows(view *topology.View, table, index string) []string {
+	t := view.TableNamed(table)
+	if t == nil || topology.IndexNamed(t, index).GetDefinition().GetEach() != "" {
+		return nil
+	}
+	return t.Key
 }

@@ -7,7 +7,7 @@
 **Cause.** The command joined pages that had stopped early, as it may for a table, whose records do not move.
 
 **Fix.** The first fix printed an index's page as it was, which broke scripts that relied on the guide's word that `scan` goes on.
-Now it joins pages once two walks in a row have found the same records, each once, and for a whole scan as many as the index counts.
+Now it joins pages once two walks have found the same records, each once, and for a whole scan as many as the index counts.
 After eight walks it prints the first page with its cursor. That costs about three readings. It is a check and no proof: a page that
 is only a part of the scan can still lack a row that has crossed its cursor in both walks.
 

@@ -22,6 +22,9 @@ func (r *run) shake() error {
 			return err
 		}
 		r.log.NoteMended()
+		if err := r.cluster.RenewRetired(); err != nil {
+			return err
+		}
 	}
 	return r.cluster.Shake(r.seed, r.length/8)
 }

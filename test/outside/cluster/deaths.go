@@ -103,8 +103,8 @@ func (c *Cluster) demandService(dead *Node, probe func(context.Context) error) {
 // status is what the command of that name prints.
 type status struct {
 	Nodes []struct {
-		ID   int
-		Name string
+		ID          int
+		Name, State string
 	}
 	Tables          []listedTable
 	Shards          []shard

@@ -31,3 +31,19 @@ func (c *Cluster) GiveUpPair(seed uint64, whenPaused func()) {
 	time.Sleep(10 * time.Second)
 	signal(pair, syscall.SIGCONT)
 }
+
+// RenewRetired does what status asks for a node that was given up, and then stayed away until it was drained for good.
+// Such a node is no witness and takes no replicas, so the later faults would meet a smaller cluster than they assume.
+func (c *Cluster) RenewRetired() error {
+	s, err := c.status()
+	for _, listed := range s.Nodes {
+		for _, n := range c.Nodes {
+			if err == nil && listed.Name == n.Name && listed.State == "draining" {
+				c.Log.Eventf("%v is retired, and gets an empty disk", n)
+				emptyDisk([]*Node{n}, 0)
+				err = c.Heal()
+			}
+		}
+	}
+	return err
+}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"time"
 )
@@ -41,9 +42,22 @@ func (c *Cluster) RenewRetired() error {
 			if err == nil && listed.Name == n.Name && listed.State == "draining" {
 				c.Log.Eventf("%v is retired, and gets an empty disk", n)
 				emptyDisk([]*Node{n}, 0)
-				err = c.Heal()
+				err = c.awaitActive(n)
 			}
 		}
 	}
 	return err
+}
+
+// awaitActive waits for an empty node to take its name. Until then the name is a drained node's, whose silence is no problem to status.
+func (c *Cluster) awaitActive(n *Node) error {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		s, _ := c.status()
+		for _, listed := range s.Nodes {
+			if listed.Name == n.Name && listed.State == "active" {
+				return c.Heal()
+			}
+		}
+	}
+	return fmt.Errorf("%v does not join with an empty disk", n)
 }

@@ -136,3 +136,48 @@ Another model, which wrote none of them, read the changed and deleted lines of t
 | A checker outside the repository sends `IfAbsent()` by the Go client, where it sent `IfVersion(0)`. | **As strict.** Its load does that for a put after `not_found`. Both mean the same there, and have the same fingerprint, and its record and rules are unchanged. Only HTTP still sends version 0. The need for it shows that a program for 0.1.0 can break. |
 
 We hunted all 21 planted bugs that are new or changed, and each was caught.
+
+## A fourth review, up to `e24c0100`
+
+Another model, which wrote none of these changes, compared what the earlier reviews had left with `dd52f38e`. It then read the changed
+lines of tests since `bf668d81`, but not those of the two changed models. Verdicts come from reading, unless a run is named.
+
+### Looser, and restored
+
+**`NeedlessInJoint`** excused every wait of a sealed joint group. It now excuses none in which only the newcomer is gone, no disk is damaged,
+and the outgoing voter has not rebooted. With `sparesNewcomer` turned off, the operator refused to act at all four seeds of
+`TestAVoterRebootsBesideADeadMoverOfAJointGroup`. Schedules 1 to 300 pass, but the excuse is rare: a run of 2,111 had used it once.
+The rest of it belongs to an open bug.
+
+### Still looser
+
+- **`settle`'s 900 s.** The 180 s of `dd52f38e` cannot come back, since a sound seed needs 209 s. Any other number would be a guess, and none of
+  schedules 1 to 300 needed even 45 s, so we had nothing to fit it to. What passes now, and did not, is a copy in small pulls that
+  keeps advancing and gaining on its parent, and ends between those two times. One that is stuck fails sooner than before.
+- **`TestAGiveUpForgetsNoSplitThatANodeKnowsOf` has its 4 s again, but repeats the give-up** once the node has logged a stall during its watch.
+  The product documents that repeat. Only a run with such a stall could hide another need for one.
+- **`TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll` allows seven runs for four,** since `watch` keeps repeated lines longer. It demands the same lines.
+- **`TestSignUpsGoOnBesideAParentThatStallsAtItsCutover` takes its snapshots later,** after it had failed. The earlier ones also took fences back, for which
+  a rebuild is right. It now demands that the first sign-up succeeds, but no longer plays that rebuild.
+
+### Sound
+
+| Change | Verdict |
+|---|---|
+| `copiesSlowly` and `keepsPace`, removed from the simulation's `reshard.go` | **Replaced.** `slowcopies.go` has each demand: only small pulls earn time, no copy begins again, and the pace is the same. It judges each copy by itself. Only the last deadline, and 5 s for 1 s between pulls, are looser. |
+| `renewRetired` | **Rightly added** with the rule that a retired store takes no replicas. Under its two conditions no cluster could reach its number of replicas. The schedule must still settle by the same deadline. |
+| `finishFollowed` in test/outside | **Stricter.** The removed lines ran a plain backup if `--follow` had made no cut. Every run now demands a new cut of `--follow` itself. |
+| The deaths of test/outside | **Rightly turned round** with two rules, at a loss of availability. With seed 5106, five nodes and only these two faults, today's program holds, and `dd52f38e` breaks `waits` twice: by `status`, and by a scan. They end the wait by the machine's return, and never by a give-up. |
+| `TestABulkWriteBeginsWithFewGroupsAtOnce` | **As strict in what a link feels.** It allows more groups, but bounds their bytes. It fails if the first window is doubled: 11 groups with 61,952 bytes. |
+| The deleted test of a steady window | It went with its code. `upload_test.go` demands more of its successor. |
+| `TestADuplicateThatIsOftenWrittenIsFound` | **Stricter:** ten times the writes a second, and 6 s for 10. Its old form passes too. |
+| `TestAComparisonOfTrailsSaysThatReshardingHasEndedSome` | **Rightly changed.** Its old form fails, since children now inherit trails, and it compared only one shard of a transaction that has two. The demand is the same. |
+| The tests of Compose, consumers' lags, full links, `watch`'s cursor and an import's check; the rig of `rejoin`; `crashfs`; `format-5.txt` | **As strict or stricter.** They only gain demands, cases or fields. |
+| Former expected failures: a slow node's restart, copies to a slow node, a feed by gRPC, a guessed token, a cancelled transaction, a program's revocation, birthmarks, a log's last sync | **Stricter.** Each demands what it lacked. Those of a walk and of a paused leader gave way to new tests, which we did not read. |
+| The expected failure of a joint group tries 64 seeds for 8. | **As strict.** It stops at the first that shows the bug. |
+| `TestNoUpdateSetsAPathInBothItsForms` takes the removal of an absent `a.b` beside an addition. | **Rightly changed.** It demands the exact record, and the refusal where both change one value. |
+| The commands' pages; Python's lookup | **Stricter.** No pages of an index are joined, with a token or without. |
+
+### The reviewer's own change, which somebody else must check
+
+After seed 5105 had failed, test/outside gives retired nodes empty disks. [The runs](upgrades-and-guides-format-5.md#seed-5105) have the reason.

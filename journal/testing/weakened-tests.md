@@ -17,11 +17,11 @@ We tried to undo each weakening, without making CI flaky or much longer. [Someon
 | F8 | `settle` extended its deadline. | **Replaced.** Pulls stay small, and [each copy earns only its own time](slow-copies.md). |
 | F9 | A standoff was excused if most disks may be old. | **Undone.** None may be current. Both stories passed 120 seeds, in which the operator acted once. |
 | F10 | Tests demand waits that they once forbade. | **Partly replaced.** `TestTwoThatRestartAtOnceServeBesideADeadThirdByDefault` keeps the default `--long-absence`, and has three tries, since a starved restart is not brief. The demanded waits stay, as each guards data. |
-| F11 | Stalls lost their tests, and an expected failure hung on seeds. | That expected failure is **gone.** Stalls after uneven restores still lack some tests. |
-| F12 | The simulation plays the operator. | **Partly undone.** Being stale now excuses a wait only in the catalog, and 240 random restores pass. `NeedlessInJoint` is an open bug, with an expected failure. The other waits are documented. |
-| F13 | Checkers take the product's word. | **Mostly undone.** The simulation now takes a hidden change for shown once a feed lets it be, and demands that a feed is trimmed only beyond its bound, unless writes were lost. `feed-lists-nothing-hidden` and `feed-trimmed-too-soon` are caught. `mustServe` fails at `overloaded` or `unavailable` beside a split. In chaos a page of at most 64 small records may not stop early. test/outside excuses `index_not_ready` only until the cluster is healthy. A paced copy's refusal is still repeated. |
+| F11 | Stalls lost their tests, and an expected failure hung on seeds. | That expected failure is **gone.** [Four stalls after uneven restores](../bugs/bug-stalls-after-uneven-restores.md) now have tests that are staged by hand. |
+| F12 | The simulation plays the operator. | **Partly undone.** Being stale now excuses a wait only in the catalog, and 240 random restores pass. `NeedlessInJoint` no longer excuses the wait for a newcomer. The rest is an open bug, with an expected failure. The other waits are documented. |
+| F13 | Checkers take the product's word. | **Mostly undone.** The simulation now takes a hidden change for shown once a feed lets it be, and demands that a feed is trimmed only beyond its bound, unless writes were lost. `feed-lists-nothing-hidden` and `feed-trimmed-too-soon` are caught. `mustServe` fails at `overloaded` or `unavailable` beside a split. In chaos a page of at most 64 small records may not stop early. test/outside excuses `index_not_ready` only until the cluster is healthy. A paced copy's refusal is still repeated, since the guides promise that refusal, but only in schedules with tiny chunks and only with its own message. |
 | F14 | Staging picks or repeats. | **Partly undone.** The upgrade's tests repeat nothing after a 504. The stories and `TestRaces` still go by a precondition. The 85 ms are the protocol's, and the same scenarios keep 10 ms where marks come first. |
-| F15 | Runs were repeated until they held. | That cannot be undone. The one outside run for this page, seed 9 with `--losses`, held at once on three CPUs: 186,691 calls. |
+| F15 | Runs were repeated until they held. | That cannot be undone. The one outside run for this page, seed 9 with `--losses`, held at once on three CPUs: 186,691 calls. Seeds 932 and 951 have [now been run again](upgrades-and-guides-format-5.md), and held. The shop was again refused on starved CPUs, and again held on spare ones. |
 | F16 | Checks were not finished. | **Stays.** See F4. The long runs belong in [checks](checks.md). With the stricter rules above, 1,200 schedules from seed 9400000 passed. |
 | F17 | Skipped tests passed. | **Undone.** With `CI` set they fail (`internal/sys/needs`), and `.ci/run` installs `ip` too. Tests that need two CPUs or glibc, which play no fault, may still skip. |
 | F18 | The promises are narrower than the requirements. | **Not a matter of tests,** and unchanged here. |

@@ -451,6 +451,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [During an upgrade, tables with feeds took no writes without the catalog](bug-no-time-in-an-upgrade.md)
 - [A backup did not fit a cluster like its own](bug-backup-does-not-fit-its-cluster.md)
 - [After a restore, a leader promoted a voter that no longer existed](bug-deleted-voter-is-promoted.md)
+- [Nodes could serve between two probes of a give-up](bug-writes-between-two-probes.md)
+- [What is left in recovery (open)](left-in-recovery.md)
 - [A quote still swallowed rows that end in a separator](bug-quotes-beside-spare-separators.md)
 - [`import` dropped spaces from CSV](bug-csv-drops-spaces.md)
 - [A finished import ran again after one with other options](bug-import-repeated-after-other-options.md)
@@ -534,3 +536,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A taken value deadlocked a large transaction for seconds](bug-taken-value-deadlocks-a-large-transaction.md)
 - [A feed and recent updates halved a transaction's limit](bug-recent-updates-halve-a-transactions-limit.md)
 - [A set-back in a restore's last step made an empty table serve](bug-set-back-in-a-restores-last-step.md)
+- [A retry with a set in another order was invalid](bug-retry-with-a-set-in-another-order.md)
+- [Long index keys outran what a scan could look back on](bug-long-keys-outrun-a-scan.md)
+- [`CreateTable` was made twice across the rise of the format](bug-create-table-twice-across-the-rise.md)
+- [Two lists of names were taken apart wrongly](bug-names-taken-apart-wrongly.md)

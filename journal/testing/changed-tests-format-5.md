@@ -175,7 +175,7 @@ The rest of it belongs to an open bug.
 | The tests of Compose, consumers' lags, full links, `watch`'s cursor and an import's check; the rig of `rejoin`; `crashfs`; `format-5.txt` | **As strict or stricter.** They only gain demands, cases or fields. |
 | Former expected failures: a slow node's restart, copies to a slow node, a feed by gRPC, a guessed token, a cancelled transaction, a program's revocation, birthmarks, a log's last sync | **Stricter.** Each demands what it lacked. Those of a walk and of a paused leader gave way to new tests, which we did not read. |
 | The expected failure of a joint group tries 64 seeds for 8. | **As strict.** It stops at the first that shows the bug. |
-| `TestNoUpdateSetsAPathInBothItsForms` takes the removal of an absent `a.b` beside an addition. | **Rightly changed.** It demands the exact record, and the refusal where both change one value. |
+| `TestNoActionSetsAPathThatIsAlsoSetByName` takes the removal of an absent `a.b` beside an addition. | **Rightly changed.** It demands the exact record, and the refusal where both change one value. |
 | The commands' pages; Python's lookup | **Stricter.** No pages of an index are joined, with a token or without. |
 
 ### The reviewer's own change, which somebody else must check

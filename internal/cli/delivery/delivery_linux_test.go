@@ -228,6 +228,25 @@ func TestAPageIsSafeOnlyIfItsCommandSucceeds(t *testing.T) {
 	}
 }
 
+// shortRun delivers the kept lines to a reader that ends after so many, and returns those.
+func shortRun(t *testing.T, kept *memo, most int) (dealtWith []string) {
+	r, w := connected(t, false)
+	var run sync.WaitGroup
+	run.Go(func() {
+		defer w.Close()
+		out, _ := To(w, kept)
+		out, _ = Resume(out, kept)
+		_ = out.Deliver(t.Context(), nil, func() error { return nil })
+	})
+	lines := bufio.NewScanner(r)
+	for n := 0; lines.Scan() && n < most; n++ {
+		dealtWith = append(dealtWith, lines.Text())
+	}
+	r.Close()
+	run.Wait()
+	return dealtWith
+}
+
 func TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll(t *testing.T) {
 	const count, eachRun = 20_000, 8000
 	var kept memo
@@ -236,20 +255,9 @@ func TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll(t *testing.T) {
 	}
 	dealtWith := map[string]bool{}
 	for range 7 { // Each drops half of what it has delivered.
-		r, w := connected(t, false)
-		var run sync.WaitGroup
-		run.Go(func() {
-			defer w.Close()
-			out, _ := To(w, &kept)
-			out, _ = Resume(out, &kept)
-			_ = out.Deliver(t.Context(), nil, func() error { return nil })
-		})
-		lines := bufio.NewScanner(r)
-		for n := 0; lines.Scan() && n < eachRun; n++ {
-			dealtWith[lines.Text()] = true
+		for _, line := range shortRun(t, &kept, eachRun) {
+			dealtWith[line] = true
 		}
-		r.Close()
-		run.Wait()
 	}
 	if len(dealtWith) != count {
 		t.Errorf("the reader has had %d of %d lines", len(dealtWith), count)
@@ -327,4 +335,19 @@ func TestRunsThatCatchUpKeepTheLinesThatTheyRepeat(t *testing.T) {
 	if got := runInto(t, &kept, true, ""); got != "a\nb\nc\n" {
 		t.Errorf("the last run delivered %q", got)
 	}
+}
+
+// The reader of the first run deals with most of the kept lines, and then ends.
+func TestAShortRunAdvancesByWhatItsReaderHasDealtWith(t *testing.T) {
+	const count, dealtWith = 100_000, 80_000
+	var kept memo
+	for i := range count {
+		kept.lines = fmt.Appendf(kept.lines, "%07d\n", i)
+	}
+	shortRun(t, &kept, dealtWith)
+	var slow error
+	if gained := count - strings.Count(runInto(t, &kept, true, ""), "\n"); gained < dealtWith*3/4 {
+		slow = fmt.Errorf("the reader has dealt with %d lines, and the next run skips only %d", dealtWith, gained)
+	}
+	xfail.Known(t, "short runs of `watch` into a slow pipe advance at half the pace", slow)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func read(t *testing.T, l *Log, req *api.AuditRequest) []*api.AuditEntry {
@@ -139,4 +140,20 @@ func TestAChangeThatTheDiskRefusedIsWrittenOnceThereIsRoom(t *testing.T) {
 	if entries := read(t, l, &api.AuditRequest{}); len(entries) != 1 || entries[0].Outcome != Done {
 		t.Errorf("it has %v", entries)
 	}
+}
+
+func TestEveryRefusalOfAFloodIsRecorded(t *testing.T) {
+	const refusals = 10 * perClass
+	l := New(t.TempDir(), "n1", slog.Default())
+	for i := range refusals {
+		l.Refused(&api.AuditEntry{Caller: fmt.Sprint("unknown key ", i)}, true)
+	}
+	l.flush(true)
+	var counted error
+	for _, e := range read(t, l, &api.AuditRequest{Refusals: true, Limit: maxLimit}) {
+		if e.Omitted > 0 {
+			counted = fmt.Errorf("%d of %d have no entry of their own", e.Omitted, refusals)
+		}
+	}
+	xfail.Known(t, "the audit log only counts most refusals of a flood", counted)
 }

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -195,4 +196,37 @@ func TestAFullPoolFitsBesideTheNodesOtherBudgets(t *testing.T) {
 		over = fmt.Errorf("they come to %d MiB of %d", sum>>20, whole>>20)
 	}
 	xfail.Known(t, "a node passes its memory if its pools are full at once", over)
+}
+
+// The hundred hold their shares until the pool has settled. Then each asks for room for a large update.
+func TestALargeUpdateHasRoomAtItsFirstTryBesideAHundredKeysThatBorrow(t *testing.T) {
+	const work = 8 * MaxRecordBytes
+	pool := NewPool(memory.Requests(256 << 20))
+	held := map[quota.Account]*quota.Reservation{}
+	for range 60 {
+		for _, a := range pool.Tick() {
+			held[a].Release()
+			delete(held, a)
+		}
+		for key := range uint32(100) {
+			a := quota.OfKey(key + 2)
+			if held[a] == nil {
+				held[a] = new(pool.For(a))
+			}
+			for held[a].Grow(CallBytes) {
+			}
+		}
+	}
+	update := pool.For(quota.OfKey(1))
+	if !update.HasRoomForWork(work) {
+		t.Fatal("the update has no room even before the others borrow")
+	}
+	for key := range uint32(100) {
+		held[quota.OfKey(key+2)].GrowWork(work)
+	}
+	var refused error
+	if !update.GrowWork(work) {
+		refused = errors.New("the only call of another key has no room")
+	}
+	xfail.Known(t, "a hundred busy keys can have one try of another refused", refused)
 }

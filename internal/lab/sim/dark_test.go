@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -107,4 +109,15 @@ func (w *world) cutPower(dark ...*machine) {
 	for _, m := range w.machines {
 		m.boot()
 	}
+}
+
+func TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, fleetSize)
+	dark := w.outsideCatalog()[0]
+	var waits error
+	if w.cutPower(dark); !w.leadsAndAnswers(api.CatalogShard, w.machines...) && w.waitsFor(api.CatalogShard, dark) {
+		waits = errors.New("the catalog waits for a machine that holds none of its replicas")
+	}
+	xfail.Known(t, "all shards wait for a machine that does not come back after a power cut", waits)
 }

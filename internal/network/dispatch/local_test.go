@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // forwardingNode is node 1. It follows node 2, and holds whatever it is to forward there.
@@ -91,28 +93,42 @@ func TestAGatewayRefusesOnlyLargeWritesForALinkThatIsFull(t *testing.T) {
 }
 
 // A batch is sent as single writes. Each may be too small to count as large, while together they fill the link.
+// joinsTheLinkThatItHasFilled sends writes of one size until a link is full, and returns nil if one more is refused.
+func joinsTheLinkThatItHasFilled(t *testing.T, writeBytes int) error {
+	d := New(Config{Local: &forwardingNode{view: new(topology.View)}})
+	defer d.Close()
+	l := d.link(2)
+	l.hangUp, l.watching = func(error) {}, true // Its connection takes nothing, and is never suspected.
+	send := func(bytes int) *api.Error {
+		k := d.newCall()
+		k.request.Write = &api.WriteRequest{Fields: make([]byte, bytes)}
+		id, refusal := l.send(k)
+		l.withdraw(id, false)
+		return refusal
+	}
+	for range 500 {
+		_ = send(writeBytes) // Only the answer to the last one, below, is judged.
+		time.Sleep(4 * time.Millisecond)
+	}
+	if refusal := send(17_000); refusal.GetCode() != api.Error_OVERLOADED {
+		t.Fatalf("the link does not count as full: a large write gets %v", refusal)
+	}
+	if send(writeBytes).GetCode() != api.Error_OVERLOADED {
+		return fmt.Errorf("a write of %d bytes joins a queue of %d, with a wait of %v", writeBytes, l.queue.Bytes(), l.queue.Wait())
+	}
+	return nil
+}
+
 func TestAGatewayRefusesMiddlingWritesThatHaveFilledALink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := New(Config{Local: &forwardingNode{view: new(topology.View)}})
-		defer d.Close()
-		l := d.link(2)
-		l.hangUp, l.watching = func(error) {}, true // Its connection takes nothing, and is never suspected.
-		send := func(bytes int) *api.Error {
-			k := d.newCall()
-			k.request.Write = &api.WriteRequest{Fields: make([]byte, bytes)}
-			id, refusal := l.send(k)
-			l.withdraw(id, false)
-			return refusal
+		if err := joinsTheLinkThatItHasFilled(t, 15_000); err != nil {
+			t.Error(err)
 		}
-		for range 500 {
-			_ = send(15_000) // Only the answer to the last one, below, is judged.
-			time.Sleep(4 * time.Millisecond)
-		}
-		if refusal := send(17_000); refusal.GetCode() != api.Error_OVERLOADED {
-			t.Fatalf("the link does not count as full: a large write gets %v", refusal)
-		}
-		if send(15_000).GetCode() != api.Error_OVERLOADED {
-			t.Errorf("a write of 15 KB joins a queue of %d bytes, with a wait of %v", l.queue.Bytes(), l.queue.Wait())
-		}
+	})
+}
+
+func TestAGatewayRefusesSmallWritesThatHaveFilledALink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		xfail.Known(t, "writes under 2 KiB are not refused on a saturated link", joinsTheLinkThatItHasFilled(t, 1500))
 	})
 }

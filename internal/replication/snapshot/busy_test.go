@@ -1,9 +1,11 @@
 package snapshot
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestCopiesToOneFollowerLeaveRoomForAnothers(t *testing.T) {
@@ -24,4 +26,21 @@ func TestCopiesToOneFollowerLeaveRoomForAnothers(t *testing.T) {
 	if senders[2].Close(); !site.BusyFor(0) || site.BusyFor(1) {
 		t.Error("the place of a copy that has ended goes to the slow node")
 	}
+}
+
+// The copies to the first three nodes stay under way, as they do to very slow ones.
+func TestCopiesToThreeSlowNodesLeaveRoomForAFourth(t *testing.T) {
+	const slowNodes = 3
+	p := newPair(t, 1)
+	site := p.sender.site
+	for node := range api.NodeID(slowNodes) {
+		for !site.BusyFor(node) {
+			NewSender(site, p, false).Begin(follower, node, p.state.Snapshot(), 1, 1)
+		}
+	}
+	var waits error
+	if site.BusyFor(slowNodes) {
+		waits = fmt.Errorf("the fourth node's copy waits for one of %d others", len(site.transfers))
+	}
+	xfail.Known(t, "copies to three very slow nodes hold up all others", waits)
 }

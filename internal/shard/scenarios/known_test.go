@@ -201,3 +201,16 @@ func TestARestoredParentTakesNoWriteWhileItsFenceWaitsForATransaction(t *testing
 	s.Run(5 * time.Second)
 	s.submit(parent, &wire.Request{Op: &wire.Request_Write{Write: putOf(other, `"n":2`)}}).gets(api.Error_SHARD_GONE)
 }
+
+func TestAWalkHasARowOnceThoughItMovesAhead(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 1).token(), s.open("bob", 2).token()}})
+	first.shows("ann")
+	rest := orders.query(&api.QueryRequest{Cursor: first.reply.GetQuery().Cursor, Tokens: []string{s.open("ann", 3).token()}})
+	var repeated error
+	if rest.code() != api.Error_NOT_CURRENT && slices.Equal(rest.ids(), []string{"bob", "ann"}) {
+		repeated = errors.New("both pages have the row")
+	}
+	xfail.Known(t, "a walk repeats a row that moves between its pages", repeated)
+}

@@ -8,18 +8,20 @@ row, as the page before did.
 **Cause.** Each page was right by itself, and nothing connected one with the next.
 
 **Fix.** From data format 5 that page fails with `not_current` (`query/crossings.go`). A leader remembers 1 MiB of the rows that
-have moved within their values, and a cursor says when its page was read, by which leader, and with which tokens. Whatever has
-been forgotten counts as a move. One replicated bit says whether a shard has ever had one. So an index whose sort fields never
-change, as in the main job, has the same cursors as before and refuses no walk, also at a failover. Putting the row into the next
-page was weighed and not built: it breaks the order, and after a failover nobody knows which row it is. A row that moves ahead
-still comes twice, since P3 and P5 demand it in its new place.
+have moved within their values, and a cursor says when its page was read, by which leader, and with which tokens. An index whose
+sort fields never change, as in the main job, has the same cursors as before and refuses no walk. Putting the row into the next
+page was weighed and not built, since it breaks the order. A row that moves ahead still comes twice, as P3 and P5 demand.
 
-**Test.** `TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails`, of whose 60 seeds 36 fail while no move is marked, and
-`TestAWalkThatMissesNothingGoesOn`.
+**A failed try.** The first version also refused a page if a move might have been forgotten, by one replicated bit and 256 hashes
+of values. It missed no row in 60 seeds, half of them with failovers. But the test of the data showed that 10,000 updates of other
+merchants, in about a second, ended a session's walk in which no row had moved. So only a remembered move counts now.
+
+**Tests.** `TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails`, `TestAWalkThatMissesNothingGoesOn` and
+`TestAWalkOutlastsMoreMovesOfOtherValuesThanItsShardRemembers`.
 
 **Cost.** Where sort fields do change, a cursor is 32 characters longer. A session that writes between two pages can be refused
-for another's earlier write to the same shard, or for a failover. Python's client retries until its timeout before it says so.
+for another's earlier move at the same shard, since its token stands for that too.
 
-**What is left.** `after` and DynamoDB's keys have no room for a stamp. Scans and local indexes have none either. A new build
-knows nothing of moves from before its scan, so it refuses another leader's stamp. A cursor from before a shard's first move has
-none, and passes there. `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt` is the expected failure.
+**What is left.** A move is missed silently once it is forgotten (`TestAWalkWithATokenNoticesAMoveFromBeforeAFailover`). `after`,
+DynamoDB's keys, scans and local indexes have no stamp (`TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt`). Both tests are
+expected failures.

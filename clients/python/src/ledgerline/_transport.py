@@ -94,6 +94,8 @@ class Transport:
                 if writes:
                     body["retry"] = True
             except (Unavailable, NotCurrent) as error:
+                if isinstance(error, NotCurrent) and body.get("cursor") and not error.retry_after:
+                    raise  # A row has moved behind the cursor, and no further try can bring it back.
                 setback = error
             except (Unauthenticated, Forbidden) as error:
                 if not body.get("retry"):

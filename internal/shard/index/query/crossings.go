@@ -20,8 +20,9 @@ import (
 // two pages, then no page has the row. That is a crossing. The next page cannot reflect such a write, so with its token it fails.
 //
 // A leader remembers its latest reorderings, and a cursor's stamp says when its page was read, by the clock of the value's
-// first bucket. Whatever a leader has forgotten, or was never told, counts as a crossing. A page passes all the same if it has
-// just the tokens of the page before, which reflected them. Shards in which no row was ever reordered neither stamp nor refuse.
+// first bucket. Only a crossing that is remembered fails a page. To fail for what may have been forgotten would end the walks of
+// quiet values on every busy shard. A page that has just the tokens of the page before always passes, since that reflected them.
+// A leader that has seen no reordering stamps no cursor.
 
 const (
 	// These bound what a leader remembers.
@@ -36,16 +37,13 @@ type reorderings struct {
 	bytes int
 	// clock tells this leader's stamps from those of any other.
 	clock uint64
-	// any says that the shard has had a reordering. One of an earlier leader's was no later than inherited.
-	any       bool
-	inherited time.Duration
-	// forgotten has the time of the last one that was dropped, by a hash of its value. So a busy value ends few walks of others.
-	forgotten map[uint8]time.Duration
+	// began is the start of its term, and any says that it has seen a reordering since.
+	began time.Duration
+	any   bool
 }
 
 type reordering struct {
 	from, to []byte
-	slot     uint8 // in forgotten
 	source   api.ShardID
 	lsn      api.LSN
 	recordAt int // in from
@@ -54,15 +52,9 @@ type reordering struct {
 
 func (m *reordering) size() int { return len(m.from) + len(m.to) + candidateBytes }
 
-func slotOf(value []byte) uint8 { return uint8(schema.Hash(value)) }
-
 func newReorderings(s *state.State, term shard.Term) reorderings {
 	name := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(s.ID)), uint64(term.Number()))
-	r := reorderings{clock: schema.Hash(binary.AppendVarint(name, term.Wall().UnixNano())), any: s.Reordered(), inherited: never}
-	if r.any {
-		r.inherited = term.Now()
-	}
-	return r
+	return reorderings{clock: schema.Hash(binary.AppendVarint(name, term.Wall().UnixNano())), began: term.Now()}
 }
 
 // noteReordering takes the DELETE of a reordering, and the mutations after it, which have its PUT.
@@ -73,11 +65,10 @@ func (s *Server) noteReordering(leave *wire.Mutation, later []*wire.Mutation) {
 		return put.Op == wire.Mutation_PUT && bytes.HasPrefix(put.Key, value) && bytes.Equal(put.Key[put.RecordAt:], leave.Key[leave.RecordAt:])
 	})
 	if i < 0 {
-		r.forget(slotOf(value), now)
 		return
 	}
 	m := reordering{
-		from: bytes.Clone(leave.Key), to: bytes.Clone(later[i].Key), slot: slotOf(value), recordAt: int(leave.RecordAt),
+		from: bytes.Clone(leave.Key), to: bytes.Clone(later[i].Key), recordAt: int(leave.RecordAt),
 		source: schema.RecordShard(s.state.Table, leave.Key[leave.RecordAt:]), lsn: leave.Version, at: now,
 	}
 	r.all, r.bytes = append(r.all, m), r.bytes+m.size()
@@ -88,45 +79,27 @@ func (r *reorderings) trim(now time.Duration) {
 	for len(r.all) > 0 && (r.bytes > maxReorderingBytes || now-r.all[0].at > maxReorderingAge) {
 		oldest := fifo.Pop(&r.all)
 		r.bytes -= oldest.size()
-		r.forget(oldest.slot, oldest.at)
 	}
 }
 
-func (r *reorderings) forget(slot uint8, at time.Duration) {
-	if r.forgotten == nil {
-		r.forgotten = map[uint8]time.Duration{}
-	}
-	r.forgotten[slot] = max(r.forgotten[slot], at)
-}
-
-// lastCrossing returns the latest time at which a write that a page's tokens cover may have taken one of this shard's rows
+// lastCrossing returns the latest time at which a write that a page's tokens cover is known to have taken one of this shard's rows
 // behind that page's cursor. The Entries must have been awaited.
 func (s *Server) lastCrossing(p plan) time.Duration {
 	r := &s.reorderings
 	if !r.any || !p.hasNewTokens() {
 		return never
 	}
-	last := r.inherited
-	if at, has := r.forgotten[slotOf(p.Value)]; has {
-		last = at
-	}
 	for i := len(r.all) - 1; i >= 0 && !s.precedesCursor(r.all[i].at, p); i-- {
 		if m := &r.all[i]; p.Crosses(m.from, m.to) && s.covers(p, m) {
-			return max(last, m.at)
+			return m.at
 		}
 	}
-	return last
+	return never
 }
 
 // hasNewTokens reports whether a page goes on from one that may not have reflected its tokens.
 func (p plan) hasNewTokens() bool {
 	return len(p.positions) > 0 && p.Resumes() && p.Stamp.Tokens != digestOf(p.positions)
-}
-
-// outlivesLeader reports whether such a page has another leader's stamp. That may have led an earlier build, and no shard of
-// this one has heard of the reorderings before its scan.
-func (s *Server) outlivesLeader(p plan) bool {
-	return p.Stamp != schema.Stamp{} && p.Stamp.Clock != s.reorderings.clock && p.hasNewTokens()
 }
 
 // covers reports whether the tokens stand for a reordering's write. That of a later write to its shard, or to an heir of that, does.
@@ -137,9 +110,12 @@ func (s *Server) covers(p plan, m *reordering) bool {
 	return p.latestOf(m.source).LSN >= m.lsn
 }
 
-// precedesCursor reports whether the page that gave a plan its cursor is known to have been read after some time.
+// precedesCursor reports whether the page that gave a plan its cursor may have been read after some time.
 func (s *Server) precedesCursor(at time.Duration, p plan) bool {
-	return at == never || p.Stamp.Clock == s.reorderings.clock && at < p.Stamp.At
+	if p.Stamp.Clock != s.reorderings.clock {
+		return at < s.reorderings.began
+	}
+	return at < p.Stamp.At
 }
 
 func digestOf(positions []token.Position) uint64 {

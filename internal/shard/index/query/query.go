@@ -258,7 +258,7 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 				s.servePage(req, q, p)
 				return
 			}
-			if whole.crossed || !s.precedesCursor(crossed, p) || s.outlivesLeader(p) {
+			if whole.crossed || !s.precedesCursor(crossed, p) {
 				s.refuseCrossed(req, whole)
 				return
 			}

@@ -183,7 +183,6 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		}
 		m.claims.End(source, change)
 		m.saved.ReleasedUs = max(m.saved.ReleasedUs, change.TimeUs)
-		m.saved.Reordered = m.saved.Reordered || change.Reorders
 		m.saved.Changes++
 	}
 	if feed.Through > checkpoint {

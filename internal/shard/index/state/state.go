@@ -95,9 +95,6 @@ func (s *State) resolved(source int) *wire.Attempt {
 // Changes returns how many mutations the shard has ever applied from its sources' logs.
 func (s *State) Changes() uint64 { return s.saved.Changes }
 
-// Reordered reports whether any of those has moved a row within its value.
-func (s *State) Reordered() bool { return s.saved.Reordered }
-
 // Scanned reports whether the last chunk of a source's backfill has been applied.
 func (s *State) Scanned(source int) bool { return s.saved.ScanEnds[source] != 0 }
 

@@ -226,9 +226,7 @@ type IndexState struct {
 	// Some transaction has claimed a value here beside the entry of the record that gives it away.
 	HasTransfers bool `protobuf:"varint,220,opt,name=has_transfers,json=hasTransfers,proto3" json:"has_transfers,omitempty"`
 	// The first values that several records shared at the last walk. Only a rebuild is validated with any.
-	Shared []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
-	// Some mutation that `reorders` has been applied.
-	Reordered     bool `protobuf:"varint,17,opt,name=reordered,proto3" json:"reordered,omitempty"`
+	Shared        []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,13 +401,6 @@ func (x *IndexState) GetShared() []*api.Duplicate {
 	return nil
 }
 
-func (x *IndexState) GetReordered() bool {
-	if x != nil {
-		return x.Reordered
-	}
-	return false
-}
-
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +484,7 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
 	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x121\n" +
-	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\xc2\x06\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\xa4\x06\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -519,8 +510,7 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"releasedUs\x12\x1d\n" +
 	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12$\n" +
 	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\x121\n" +
-	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\x12\x1c\n" +
-	"\treordered\x18\x11 \x01(\bR\treordered\"\x88\x01\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +

@@ -100,7 +100,6 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.ReleasedUs = m.ReleasedUs
 	r.Redundant = m.Redundant
 	r.HasTransfers = m.HasTransfers
-	r.Reordered = m.Reordered
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -469,9 +468,6 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 				return false
 			}
 		}
-	}
-	if this.Reordered != that.Reordered {
-		return false
 	}
 	if this.Suspicions != that.Suspicions {
 		return false
@@ -874,18 +870,6 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.Reordered {
-		i--
-		if m.Reordered {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
 	}
 	if len(m.LoggedVector) > 0 {
 		for iNdEx := len(m.LoggedVector) - 1; iNdEx >= 0; iNdEx-- {
@@ -1355,9 +1339,6 @@ func (m *IndexState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Reordered {
-		n += 3
 	}
 	if m.Suspicions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspicions))
@@ -2691,26 +2672,6 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reordered", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Reordered = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Suspicions", wireType)

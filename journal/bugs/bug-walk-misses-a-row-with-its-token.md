@@ -15,6 +15,10 @@ page was weighed and not built, since it breaks the order. A row that moves ahea
 **A failed try.** The first version also refused a page if a move might have been forgotten, by one replicated bit and 256 hashes
 of values. It missed no row in 60 seeds, half of them with failovers. But the test of the data showed that 10,000 updates of other
 merchants, in about a second, ended a session's walk in which no row had moved. So only a remembered move counts now.
+That test found two more faults. A flag for the stamp made 0.1.0's `query` command mistake a cursor's direction, so the first byte
+is as it was. And a spread value refused about 1% of second pages for a move that the first had shown, so its stamp now has the time
+of the page's end (`TestAMoveThatABucketAwaitedForOnePageDoesNotFailTheNext`). A move during that page, or within one
+network delay after it, can so go unnoticed.
 
 **Tests.** `TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails`, `TestAWalkThatMissesNothingGoesOn` and
 `TestAWalkOutlastsMoreMovesOfOtherValuesThanItsShardRemembers`.

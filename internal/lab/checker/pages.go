@@ -169,12 +169,12 @@ func isSmall(stays []*stay) bool {
 	return true
 }
 
-// cursorPosition returns the position that a cursor names, or "". A cursor is a byte, a stamp if that says so,
+// cursorPosition returns the position that a cursor names, or "". A cursor is a byte, perhaps a stamp,
 // the ordering fields as a key, and a checksum.
 func cursorPosition(cursor string) string {
-	const stampFlag, stampBytes, checksumBytes = 1 << 5, 24, 4
+	const stampTag, stampBytes, checksumBytes = 0xff, 25, 4
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	if len(raw) > stampBytes && raw[0]&stampFlag != 0 {
+	if len(raw) > stampBytes && raw[1] == stampTag {
 		raw = raw[stampBytes:]
 	}
 	if err != nil || len(raw) <= 1+checksumBytes {

@@ -37,17 +37,17 @@ type Stamp struct {
 
 // As text, a cursor is unpadded URL-safe base64 of:
 //
-//	format and flags (1 byte) | stamp (24, if flagged) | the entry's key, less the value | checksum (4)
+//	format and flags (1 byte) | perhaps stampTag and a stamp (25) | the entry's key, less the value | checksum (4)
 //
 // The checksum also covers the index, the value and the query's order, so a cursor from another query looks
 // damaged. It knows nothing of buckets or builds. Data format 3 has only the cursors without flags,
-// and format 4 none with a stamp.
+// and format 4 none with a stamp. That has no flag, since the programs of 0.1.0 tell a cursor's direction by its whole first byte.
 const (
 	cursorFormat = 1
-	stampFlag    = 1 << 5
 	beforeFlag   = 1 << 6
 	backFlag     = 1 << 7
-	stampSize    = 24
+	stampTag     = 0xff // No key begins with it.
+	stampSize    = 25
 	checksumSize = 4
 )
 
@@ -56,7 +56,7 @@ var cursorEncoding = base64.RawURLEncoding.Strict()
 // GoesBack reports whether a cursor leads to an earlier page.
 func GoesBack(text string) bool {
 	b, _ := cursorEncoding.DecodeString(text)
-	return len(b) > 0 && b[0]&^(stampFlag|beforeFlag) == cursorFormat|backFlag
+	return len(b) > 0 && b[0]&^beforeFlag == cursorFormat|backFlag
 }
 
 // Cursor returns the cursor that resumes the query after an entry.
@@ -85,7 +85,7 @@ func (p *Plan) encode(c cursor) string {
 	}
 	b := append(make([]byte, 0, scratchBytes), cursorFormat)
 	if c.stamp != (Stamp{}) {
-		b[0] |= stampFlag
+		b = append(b, stampTag)
 		for _, n := range []uint64{c.stamp.Clock, uint64(c.stamp.At), c.stamp.Tokens} {
 			b = binary.BigEndian.AppendUint64(b, n)
 		}
@@ -119,16 +119,16 @@ func (p *Plan) resume(text string) error {
 	}
 	b, err := cursorEncoding.DecodeString(text)
 	keyAt, end := 1, len(b)-checksumSize
-	if len(b) > 0 && b[0]&stampFlag != 0 {
+	if len(b) > 1+stampSize && b[1] == stampTag {
 		keyAt += stampSize
 	}
-	if err != nil || end < keyAt || end-keyAt >= p.index.maxKeyBytes || b[0]&^(stampFlag|beforeFlag|backFlag) != cursorFormat ||
+	if err != nil || end < keyAt || end-keyAt >= p.index.maxKeyBytes || b[0]&^(beforeFlag|backFlag) != cursorFormat ||
 		binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
 		return damagedCursor()
 	}
 	c := cursor{key: slices.Concat(p.Value, b[keyAt:end]), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0}
 	if word := binary.BigEndian.Uint64; keyAt > 1 {
-		p.Stamp = Stamp{Clock: word(b[1:]), At: time.Duration(word(b[9:])), Tokens: word(b[17:])}
+		p.Stamp = Stamp{Clock: word(b[2:]), At: time.Duration(word(b[10:])), Tokens: word(b[18:])}
 	}
 	if c.back && p.count {
 		return invalid("a count cannot go back: count with a range instead of the previous cursor")

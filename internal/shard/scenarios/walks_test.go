@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
@@ -87,9 +88,13 @@ func TestAWalkThatMissesNothingGoesOn(t *testing.T) {
 }
 
 func TestAWalkOutlastsMoreMovesOfOtherValuesThanItsShardRemembers(t *testing.T) {
+	rounds := 0
 	met, refused := walkAmid(t, 0, false, func(s *scenario, rng *rand.Rand, page []string) (last *call) {
-		for i := range 400 * len(page) / 2 {
-			last = s.put(fmt.Sprint("other", i), `"merchant":%d,"open":true,"at":"%04000d"`, 2+i, rng.Int()).succeeds()
+		if rounds++; rounds > 3 {
+			return nil
+		}
+		for i := range 600 * len(page) {
+			last = s.put(fmt.Sprint("other", i), `"merchant":%d,"open":true,"at":"%01800d"`, 2+i, rng.Int()).succeeds()
 		}
 		return last
 	})
@@ -110,4 +115,23 @@ func TestAWalkWithATokenNoticesAMoveFromBeforeAFailover(t *testing.T) {
 		missed = fmt.Errorf("the second page has %v", page.ids())
 	}
 	xfail.Known(t, "a walk misses a row whose move has been forgotten", missed)
+}
+
+func TestAMoveThatABucketAwaitedForOnePageDoesNotFailTheNext(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	for i := range 12 {
+		s.open(fmt.Sprint("order", i), 100+i).succeeds()
+	}
+	for i := range 8 {
+		id, late := fmt.Sprint("order", 11-i), s.Hold(func(step *shardtest.Step) bool { return sent(push)(step) || answered(fetch)(step) })
+		tokens := []string{s.open(id, 50-i).token()}
+		first := orders.query(&api.QueryRequest{Limit: 1, Tokens: tokens})
+		s.Run(20 * time.Millisecond)
+		late.Release()
+		cursor := first.shows(id).reply.GetQuery().Cursor
+		orders.query(&api.QueryRequest{Cursor: cursor, Tokens: append(tokens, s.open(id, 50-i).token())}).succeeds()
+	}
 }

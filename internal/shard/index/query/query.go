@@ -252,7 +252,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.entries.Await(req, p.positions, func() {
-		width, began, crossed := s.entries.Width(p.Value), s.env.Now(), s.lastCrossing(p)
+		width, readAt, crossed := s.entries.Width(p.Value), s.env.Now(), s.lastCrossing(p)
 		s.scatterGather(req, q, p, width, func(whole page) {
 			if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
 				s.servePage(req, q, p)
@@ -262,8 +262,11 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 				s.refuseCrossed(req, whole)
 				return
 			}
+			if width > 1 { // Any earlier, and another bucket may still have been awaiting this page's tokens.
+				readAt = s.env.Now()
+			}
 			if whole.reordered || s.reorderings.any {
-				whole.stamp = schema.Stamp{Clock: s.reorderings.clock, At: began, Tokens: digestOf(p.positions)}
+				whole.stamp = schema.Stamp{Clock: s.reorderings.clock, At: readAt, Tokens: digestOf(p.positions)}
 			}
 			answer := s.answerOf(whole, p.Plan)
 			answer.Relays = s.hotspots.Relays(p.Value)
@@ -277,12 +280,13 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 func (s *Server) serveBucket(req *shard.Request, p plan) {
 	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), p.pageBytes)
 	p.roundBytes, p.salt = max(p.pageBytes, sharedRoundBytes), req.GetBucket().Salt
+	arrived := s.env.Now()
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
 			bucket := part.asBucket()
 			bucket.Reordered = s.reorderings.any
 			if crossed := s.lastCrossing(p); crossed != never {
-				bucket.CrossedUs = new(uint64((s.env.Now() - crossed).Microseconds()))
+				bucket.CrossedUs = new(uint64(max(arrived-crossed, 0).Microseconds()))
 			}
 			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: bucket}}
 			s.recycle(part)

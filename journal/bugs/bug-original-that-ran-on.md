@@ -12,7 +12,10 @@ next number on the machine, which ends the earlier ones.
 
 **A failed try.** At first each tenure had a random name, and the copy noted the one that it had been made from. The model broke on that.
 
-**What is left.** An adopted copy ends no tenure. Otherwise a rehearsal on backups would turn the live directories into copies.
+**A copy from before the upgrade** drew a line of its own, as the test of the core found. A directory without a tenure now has the first
+of the line that its store's id names. `TestAnOriginalThatWasCopiedBeforeItHadATenureIsLeftToo` failed before.
+
+**What is left.** An original that was itself adopted after the copy was made has another line, which that copy does not end. An adopted copy ends no tenure. Otherwise a rehearsal on backups would turn the live directories into copies.
 
 **Test.** `TestAnOriginalThatRanOnIsACopyOnceItsCopyHasTakenItsPlace` was an expected failure. `birthmarks.pml` breaks under
 `-DNO_TENURE`, and the planted bug is `tenure-never-ends`.

@@ -289,3 +289,18 @@ func TestAnOriginalThatRanOnIsACopyOnceItsCopyHasTakenItsPlace(t *testing.T) {
 	must(t, demand(t, dir, Copied).Adopt())
 	demand(t, dir, Own)
 }
+
+func TestAnOriginalThatWasCopiedBeforeItHadATenureIsLeftToo(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	dir, _, _ := marked(t)
+	must(t, errors.Join(removeOthers(dir, tenurePrefix), os.WriteFile(filepath.Join(dir, "store-00000000000000a7"), nil, 0o600)))
+	copied := t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	must(t, demand(t, dir, Own).Renew())
+	must(t, demand(t, copied, Copied).SetOrigin(Own))
+	must(t, demand(t, copied, Own).NoteOriginal())
+	demand(t, copied, Own)
+	must(t, demand(t, dir, Copied).Adopt())
+	demand(t, dir, Own)
+}

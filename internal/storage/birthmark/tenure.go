@@ -32,10 +32,30 @@ func latestTenures(dir, prefix string) map[uint64]uint64 {
 	return latest
 }
 
+// LabelPrefix begins the name of an empty file, which goes on with the id of the store that has the directory.
+const LabelPrefix = "store-"
+
+// heldTenures takes the store's id for the line of a directory that names none, as one of version 0.1.0 does.
+// Its copies thus share its line, although they were made before the upgrade.
+func heldTenures(dir string) map[uint64]uint64 {
+	held := latestTenures(dir, tenurePrefix)
+	if len(held) > 0 {
+		return held
+	}
+	labels, _ := named(dir, LabelPrefix) // A new store has none yet, and begins a line of its own.
+	for _, label := range labels {
+		var store uint64
+		if _, err := fmt.Sscanf(label, LabelPrefix+"%x", &store); err == nil {
+			held[store] = 0
+		}
+	}
+	return held
+}
+
 // tenureHasEnded reports whether the machine knows that a copy has taken a directory's place.
 func tenureHasEnded(dir string) bool {
 	noted := latestTenures(leftDir(), leftPrefix)
-	for line, number := range latestTenures(dir, tenurePrefix) {
+	for line, number := range heldTenures(dir) {
 		if number < noted[line] {
 			return true
 		}
@@ -51,7 +71,7 @@ func (f *File) takeTenure() (err error) {
 		names = append(names, fmt.Sprintf(prefix+tenureFormat, line, number))
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, names[len(names)-1]), nil, 0o644))
 	}
-	switch held := latestTenures(dir, tenurePrefix); {
+	switch held := heldTenures(dir); {
 	case f.adopted || len(held) == 0:
 		create(tenurePrefix, rand.Uint64(), 0)
 	case f.verdict() == Own:

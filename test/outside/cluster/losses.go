@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"time"
 )
@@ -30,4 +31,33 @@ func (c *Cluster) GiveUpPair(seed uint64, whenPaused func()) {
 	c.Log.Eventf("loss: give-up says %q, %v", out, err)
 	time.Sleep(10 * time.Second)
 	signal(pair, syscall.SIGCONT)
+}
+
+// RenewRetired does what status asks for a node that was given up, and then stayed away until it was drained for good.
+// Such a node is no witness and takes no replicas, so the later faults would meet a smaller cluster than they assume.
+func (c *Cluster) RenewRetired() error {
+	s, err := c.status()
+	for _, listed := range s.Nodes {
+		for _, n := range c.Nodes {
+			if err == nil && listed.Name == n.Name && listed.State == "draining" {
+				c.Log.Eventf("%v is retired, and gets an empty disk", n)
+				emptyDisk([]*Node{n}, 0)
+				err = c.awaitActive(n)
+			}
+		}
+	}
+	return err
+}
+
+// awaitActive waits for an empty node to take its name. Until then the name is a drained node's, whose silence is no problem to status.
+func (c *Cluster) awaitActive(n *Node) error {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		s, _ := c.status()
+		for _, listed := range s.Nodes {
+			if listed.Name == n.Name && listed.State == "active" {
+				return c.Heal()
+			}
+		}
+	}
+	return fmt.Errorf("%v does not join with an empty disk", n)
 }

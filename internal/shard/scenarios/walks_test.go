@@ -93,8 +93,8 @@ func TestAWalkOutlastsMoreMovesOfOtherValuesThanItsShardRemembers(t *testing.T) 
 		if rounds++; rounds > 3 {
 			return nil
 		}
-		for i := range 600 * len(page) {
-			last = s.put(fmt.Sprint("other", i), `"merchant":%d,"open":true,"at":"%01800d"`, 2+i, rng.Int()).succeeds()
+		for i := range 1200 * len(page) {
+			last = s.put(fmt.Sprint("other", i), `"merchant":%d,"open":true,"at":"%04000d"`, 2+i, rng.Int()).succeeds()
 		}
 		return last
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -217,4 +219,21 @@ func TestRandomCopiesLoseNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyCatchesUpUnaidedBesideAReboot(t *testing.T) {
+	t.Parallel()
+	w, _, id := idleAndApartFromTheCatalog(t)
+	holders := w.holders(id)
+	moved, rebooted := holders[0], holders[1]
+	w.runOn(filesOf(moved))
+	rebooted.reboot()
+	w.sleep(10 * time.Second)
+	var waits error
+	if !w.leadsAndAnswers(id, holders...) {
+		waits = errors.New("the shard is down, though all its nodes run")
+	}
+	xfail.Known(t, "a reboot while a copied directory is catching up needs an operator", waits)
+	w.adoptAsAdvised(moved)
+	w.serves("once the copy is adopted")
 }

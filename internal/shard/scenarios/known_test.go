@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -213,4 +214,40 @@ func TestAWalkHasARowOnceThoughItMovesAhead(t *testing.T) {
 		repeated = errors.New("both pages have the row")
 	}
 	xfail.Known(t, "a walk repeats a row that moves between its pages", repeated)
+}
+
+// A child gets one small pull through every two seconds, so even the parent's greatest slowdown leaves it behind.
+func TestASplitEndsHoweverSlowItsChildrenAre(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.baseOptions.PullRows = 1 })
+	ids := s.neighbours("ann", 800)
+	child := s.split(ids[0]).catchesUp().Children[0].Shard
+	held, taken, followed := s.Hold(sent(pull)), 0, 0
+	lagAfterAMinute := func() int {
+		for range 30 {
+			for _, id := range ids {
+				if s.put(id, `"n":%d`, taken).code() != ok {
+					break
+				}
+				taken++
+			}
+			s.Run(2 * time.Second)
+			pulls := held.Steal()
+			for _, step := range pulls {
+				if step.From == child {
+					followed = int(step.Request.GetPull().From.Followed)
+				}
+			}
+			held = s.Hold(sent(pull))
+			takeAll(pulls)
+		}
+		return taken - followed
+	}
+	lag := lagAfterAMinute() // The parent has long been braking by then.
+	followedBefore := followed
+	var behind error
+	if lost := lagAfterAMinute() - lag; lost > 0 && !s.Shard(child).Report().Base.CaughtUp {
+		behind = fmt.Errorf("in its second minute the child has followed %d commits, and fallen %d further behind", followed-followedBefore, lost)
+	}
+	s.expect(followed > followedBefore, "the child stands still, instead of being slow")
+	xfail.Known(t, "a split whose child is far slower than its parent never ends", behind)
 }

@@ -304,3 +304,27 @@ func TestAnOriginalThatWasCopiedBeforeItHadATenureIsLeftToo(t *testing.T) {
 	must(t, demand(t, dir, Copied).Adopt())
 	demand(t, dir, Own)
 }
+
+func TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted(t *testing.T) {
+	for _, adopted := range []string{"the original", "its copy"} {
+		t.Setenv("XDG_STATE_HOME", t.TempDir())
+		dir, _, _ := marked(t)
+		copied := t.TempDir()
+		letClockTick()
+		must(t, os.CopyFS(copied, os.DirFS(dir)))
+		must(t, demand(t, dir, Own).Renew())
+		if adopted == "the original" {
+			must(t, demand(t, dir, Own).SetOrigin(Copied))
+			must(t, demand(t, dir, Copied).Adopt())
+			must(t, demand(t, copied, Copied).SetOrigin(Own))
+		} else {
+			must(t, demand(t, copied, Copied).Adopt())
+		}
+		must(t, demand(t, copied, Own).NoteOriginal())
+		left, err := Open(dir, Required)
+		if must(t, err); left.Origin() == Own {
+			err = errors.New("it passes for the node's own")
+		}
+		xfail.Known(t, "a directory that a move left can become the cluster on its own machine, if "+adopted+" was adopted", err)
+	}
+}

@@ -540,3 +540,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Long index keys outran what a scan could look back on](bug-long-keys-outrun-a-scan.md)
 - [`CreateTable` was made twice across the rise of the format](bug-create-table-twice-across-the-rise.md)
 - [Two lists of names were taken apart wrongly](bug-names-taken-apart-wrongly.md)
+- [Kept refusals filled a full disk, and the memory of a node that caught up](bug-kept-refusals-take-disk-and-memory.md)

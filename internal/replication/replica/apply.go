@@ -18,6 +18,8 @@ const (
 	// pauses short; large ones store the machine's State less often.
 	saveBytes = 24 << 10
 	saveAfter = time.Second
+	// At this size they do not wait for the end of a batch of entries, since a small entry may write a large row.
+	maxUnsavedBytes = 4 << 20
 )
 
 // appliedKey holds a wire.Applied in every space.
@@ -29,7 +31,9 @@ func (r *replica) apply(m *raftpb.Message) {
 		if i+1 < len(m.Entries) {
 			warm.Slice(m.Entries[i+1].Data)
 		}
-		r.applyEntry(e)
+		if r.applyEntry(e); r.space.Pending() >= maxUnsavedBytes {
+			r.commitToEngine()
+		}
 	}
 	r.deliver(m.Responses)
 	r.afterApplying()

@@ -435,6 +435,8 @@ func (b *branch) resultsOf(applied *wire.TxnBranch) (results []*wire.TxnOutcome)
 	return results
 }
 
+func (b *branch) NoRoom() *api.Error { return b.fullDisks.noRoom(&wire.Commit{Op: wire.Commit_ABORT}) }
+
 func (b *branch) Refuse(refusal *api.Error, done func(logged bool)) {
 	if b.whole.commit.Attempt == nil {
 		b.openAttempt(b.whole)

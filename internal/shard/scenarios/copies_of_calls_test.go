@@ -143,3 +143,18 @@ func TestTheTriesOfOneCallMayListASetInAnyOrder(t *testing.T) {
 		try("10,8", true).gets(api.Error_INVALID)
 	}
 }
+
+func TestAFullDiskKeepsNoCancellationsOfStampedTransactions(t *testing.T) {
+	s := begin(t)
+	s.put("ann", `"n":1`).succeeds()
+	s.home("ann").Disk = &wire.FullDisk{Node: 1, State: api.Disk_FULL}
+	s.Run(time.Second)
+	w := s.stamped(1, false)
+	w.IfAbsent = true
+	for _, retry := range []bool{false, true} {
+		req := s.aloneInTransaction(w)
+		req.GetTransact().Invocation, req.GetTransact().Retry = 1, retry
+		s.submit(s.home("ann"), req).gets(api.Error_OVERLOADED)
+	}
+	s.delete("ann").succeeds()
+}

@@ -398,8 +398,13 @@ func (a *attempt) conclude() {
 
 // logRefusal makes a refusal hold for an earlier try, or a copy of this one, that is still on its way.
 func (a *attempt) logRefusal(refusal *api.Error) {
-	a.finish()
 	b := a.home.local.branches[idOf(a.id)]
+	if full := b.work.NoRoom(); full != nil && a.invocation != 0 { // There may be any number of these.
+		a.abort()
+		a.fail(full)
+		return
+	}
+	a.finish()
 	b.resolving = true
 	room := maxLoggedBytes
 	if a.invocation != 0 {

@@ -70,6 +70,8 @@ type Work interface {
 	Commit(c *wire.TxnCommand, timeUs int64, done func(results []*wire.TxnOutcome))
 	// Refuse logs a refusal under the first of the branch's keys, where every other try of the request will find it.
 	Refuse(refusal *api.Error, done func(logged bool))
+	// NoRoom returns the refusal of what takes room while one of the shard's disks is full, or else nil.
+	NoRoom() *api.Error
 	// Drop ends a branch of which nothing has been proposed.
 	Drop()
 }

@@ -251,3 +251,15 @@ func TestASplitEndsHoweverSlowItsChildrenAre(t *testing.T) {
 	s.expect(followed > followedBefore, "the child stands still, instead of being slow")
 	xfail.Known(t, "a split whose child is far slower than its parent never ends", behind)
 }
+
+func TestAParentTakesOtherWritesWhileItsFenceWaitsForATransaction(t *testing.T) {
+	s := begin(t)
+	other := s.neighbours("bob", 2)[1]
+	r := s.split("bob").catchesUp()
+	undecided := s.Hold(commits(s.home("ann")))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	undecided.Await()
+	s.put(other, `"n":1`).succeeds()
+	r.cutsOver().Run(2 * time.Second)
+	xfail.Known(t, "an undecided transaction holds all writes of a shard at its cutover", s.put(other, `"n":2`).failsWithin(timeout))
+}

@@ -1,0 +1,90 @@
+# The expected failure of each known issue
+
+Each open bug has a line in the README's known issues, an entry in [the longer list](../../docs/known-issues.md), and a test that
+calls `xfail.Known`. We compared the three in both directions. A test shows one form of its entry, and the last column names the
+forms that none shows. Tests with a star were written for this comparison, and each was run 20 times with the race detector.
+
+## Lost writes
+
+| Entry | Test | Not shown |
+|---|---|---|
+| Nodes that are given up still run | `TestAPairThatWasGivenUpBehindACutStopsServing` | A pause that stops all clocks |
+| A give-up misses a node that runs for an instant | `TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes` | |
+| An adopted backup outranks the live nodes | `TestTheLiveClusterOutranksAnOldBackupThatGaveItUp` | |
+| Old snapshots become the cluster | `TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake` | |
+| A move leaves a directory without `disown` | `TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine`, `TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted`* | |
+| Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
+| A snapshot of a machine's memory | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
+| Damage to a log's end and to `log.end` | `TestDamageToTheLastFrameAndToTheEndFileIsReported`* | The loss in a whole cluster. The test has one log. |
+| `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
+| The readers of `watch`'s pipe die | `TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded`, `TestALineIsNotLostWithALaterStageOfAPipeline` | |
+
+## Wrong answers
+
+| Entry | Test | Not shown |
+|---|---|---|
+| A walk misses a row | `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt`, `TestAWalkWithATokenNoticesAMoveFromBeforeAFailover` | Scans, local indexes and spread values |
+| A walk repeats a row | `TestAWalkHasARowOnceThoughItMovesAhead`* | |
+| A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
+| A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
+| An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
+| A backup does not notice a set-back | `TestDoubts`, case "unread lost writes" | |
+
+## Security
+
+| Entry | Test | Not shown |
+|---|---|---|
+| A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother` | API keys and admins' certificates |
+| A restore revives a key | `TestRevocationsOutlastARestoreOfAllDirectories` | |
+| A node of format 3 takes a give-up | `TestANodeOfFormat3TakesNoGiveUpUnderARevokedCertificate` | |
+| A node's certificate forges writes | `TestANodesCertificateAloneMakesNoWrite`* | |
+| The audit log is not replicated | `TestTheAuditLogOutlastsTheNodeThatTookAChange`* | |
+| It only counts a flood's refusals | `TestEveryRefusalOfAFloodIsRecorded`* | |
+| A hundred busy keys | `TestALargeUpdateHasRoomAtItsFirstTryBesideAHundredKeysThatBorrow`* | The refusal of a small call |
+| A flood of handshakes | `TestAHandshakeOutlastsAFloodFromItsOwnAddress` | |
+
+## Waits and stalls
+
+| Entry | Test | Not shown |
+|---|---|---|
+| One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands |
+| A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
+| A reboot during a move | `TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup` | A dead incoming voter |
+| A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
+| A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |
+| Restores of different ages | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` | |
+| A restored disk is over half full | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` | |
+| A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
+| A range of keys is out for good | `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining`, `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
+| A unique rebuild waits for a record | `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` | |
+| A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsFenceWaitsForATransaction`* | The wait of feeds |
+| A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
+| A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
+| One bad sector | `TestABadSectorCostsOnlyItsOwnSpace` | |
+| A full disk beside a dead node | `TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestReadsAtAStandstillOutlastAReboot` | |
+| A false alarm of an assertion | `TestALoggedCommandThatFailsAnAssertionStopsNoNode` | |
+| A very slow copy or split | `TestARebuildEndsHoweverSlowItsLinkIs`, `TestASplitEndsHoweverSlowItsChildrenAre`* | |
+| Copies to three very slow nodes | `TestCopiesToThreeSlowNodesLeaveRoomForAFourth`* | |
+| Writes under 2 KiB on saturated links | `TestAGatewayRefusesSmallWritesThatHaveFilledALink`* | The timeouts. The test shows a write joining a queue of five seconds. |
+| Reads wait or fail on saturated links | None | It was seen only on real processes with throttled links, where the count varies from run to run. |
+
+## Refusals, lag and scale
+
+| Entry | Test | Not shown |
+|---|---|---|
+| A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
+| A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
+| A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
+| A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
+| Builds and resharding fail requests | `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` | |
+| A node with slow reads leads on | `TestANodeWhoseReadsTakeASecondStopsLeading` | |
+| `watch` advances at half the pace | `TestAShortRunAdvancesByWhatItsReaderHasDealtWith`* | |
+| Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
+| A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
+| A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |
+| Billions of records are untried | None | No failure is known. |
+| The worst hours on 24 machines | None | They take those machines and hours. |
+| The busiest merchant's shard limits a cluster | None | It is a measured rate, which depends on the machine. |
+| A failover raises the p99 | None | It is a measured time, so a test would be flaky. |
+| 300 nodes recover slowly from a power cut | None | It takes hundreds of nodes. |
+| The rest of "What it does not do" and "What is slow" | None | Those are missing features and measured costs. |

@@ -432,8 +432,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A transaction was written to while a probe sent it](bug-transaction-changes-while-it-is-sent.md)
 - [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)
 - [Updates before a power cut stop all sign-ups](bug-updates-before-a-power-cut-stop-sign-ups.md)
-- [Batches of middling records collapse full links (open)](bug-middling-writes-collapse-full-links.md)
-- [Transactions collapse on full links (open)](bug-transactions-collapse-on-full-links.md)
+- [Batches of middling records collapse full links (fixed since)](bug-middling-writes-collapse-full-links.md)
+- [Transactions collapse on full links (fixed since)](bug-transactions-collapse-on-full-links.md)
 - [A restore of two dropped tables lacked the last writes of the second](bug-restore-of-two-dropped-tables.md)
 - [A manifest that arrived after a conflict named deleted files](bug-late-manifest-after-a-conflict.md)
 - [A failed `BatchWriteItem` had made its other writes](bug-failed-batch-has-made-its-other-writes.md)

@@ -1,4 +1,6 @@
-# Batches of middling records collapse full links (open)
+# Batches of middling records collapse full links (fixed since)
+
+This is the report from before [the fix](bug-middling-writes-on-full-links.md).
 
 **Found by** the test of the fix for [writes beyond the network](bug-writes-beyond-the-network.md), with each of three nodes limited to 50 Mbit/s.
 

@@ -1,4 +1,6 @@
-# Transactions collapse on full links (open)
+# Transactions collapse on full links (fixed since)
+
+This is the report from before [the fix](bug-transactions-on-full-links.md).
 
 **Found by** the test of the fix for [writes beyond the network](bug-writes-beyond-the-network.md), with each of three nodes limited to 200 Mbit/s.
 

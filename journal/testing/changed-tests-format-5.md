@@ -137,10 +137,10 @@ Another model, which wrote none of them, read the changed and deleted lines of t
 
 We hunted all 21 planted bugs that are new or changed, and each was caught.
 
-## A fourth review, up to `e24c0100`
+## A fourth review, up to `e6f38f7c`
 
 Another model, which wrote none of these changes, compared what the earlier reviews had left with `dd52f38e`. It then read the changed
-lines of tests since `bf668d81`, but not those of the two changed models. Verdicts come from reading, unless a run is named.
+lines of tests since `bf668d81`, but of the models only their assertions and the list of their checks. Verdicts come from reading, unless a run is named.
 
 ### Looser, and restored
 
@@ -159,6 +159,13 @@ The rest of it belongs to an open bug.
 - **`TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll` allows seven runs for four,** since `watch` keeps repeated lines longer. It demands the same lines.
 - **`TestSignUpsGoOnBesideAParentThatStallsAtItsCutover` takes its snapshots later,** after it had failed. The earlier ones also took fences back, for which
   a rebuild is right. It now demands that the first sign-up succeeds, but no longer plays that rebuild.
+- **`TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails` has lost its failovers, and the test across a rebuild is gone.** A first fix refused every walk
+  whose moves might have been forgotten. The second lets it go on, so **such a walk can again miss a row,** as at `dd52f38e`. That is a known issue,
+  whose expected failure plays the failover, but not the rebuild.
+- **`crashfs` now gives files a time,** so a node on it renews its birthmark, which also syncs `log/`. The power cuts that are aimed at a new segment's
+  sync of that directory can now strike a renewal instead. No demand has changed, but fewer cuts meet that moment. We did not count them.
+- **`TestCSVWithTwoReadingsIsRefusedUntilOneIsNamed` no longer refuses a long quoted cell of which a third of the lines look like rows.** Prose looks the same,
+  and the file is valid CSV. Two stray quotes around such lines now make one cell, as the standard says.
 
 ### Sound
 
@@ -175,8 +182,16 @@ The rest of it belongs to an open bug.
 | The tests of Compose, consumers' lags, full links, `watch`'s cursor and an import's check; the rig of `rejoin`; `crashfs`; `format-5.txt` | **As strict or stricter.** They only gain demands, cases or fields. |
 | Former expected failures: a slow node's restart, copies to a slow node, a feed by gRPC, a guessed token, a cancelled transaction, a program's revocation, birthmarks, a log's last sync | **Stricter.** Each demands what it lacked. Those of a walk and of a paused leader gave way to new tests, which we did not read. |
 | The expected failure of a joint group tries 64 seeds for 8. | **As strict.** It stops at the first that shows the bug. |
-| `TestNoActionSetsAPathThatIsAlsoSetByName` takes the removal of an absent `a.b` beside an addition. | **Rightly changed.** It demands the exact record, and the refusal where both change one value. |
-| The commands' pages; Python's lookup | **Stricter.** No pages of an index are joined, with a token or without. |
+| `TestNoActionSetsAPathThatIsAlsoSetByName` takes the removal of an absent `a.b` beside an addition, and a `set` of both `a` and the field `a.b`. | **Rightly changed.** It demands the exact record, and the refusal where both change one value. |
+| The pages of `query`; Python's lookup | **Stricter.** None are joined, with a token or without. |
+| The command's scan of an index joins pages again. | **Changed with its rule.** The test demands that two walks and a count agree, and an early stop otherwise. That is a check, and no proof. |
+| The checker's `setsOnePathTwice` | **Rightly added.** The guides call such an update `invalid`. It only excuses that refusal, for updates of that shape, though also at data format 4. |
+| The checker's `cursorPosition` | **As strict.** It follows the cursor's new layout. |
+| The simulated operator waits for late faults, after seed 9401913 failed. | **Rightly changed.** It had given up a stopped node with the last copy. It now acts later, and no check or deadline has changed. |
+| The tests of a damaged Raft log | **Stricter.** Damage to the last frame must be reported too, and no test records the log's end by hand. |
+| `TestAPageSaysThatLongKeysHaveOutrunItsMemoryOfMoves` makes 2,400 moves for 600. | **Rightly changed** with a bound that is four times as large. |
+| `TestBadLinesCostOnlyThemselves`; the backup by 0.1.0 | **As strict,** with the same lines in order; and **stricter,** as a former expected failure. |
+| `birthmarks.pml` and `clocks.pml` | No assertion has changed. Two cases that had to break are gone, and every rule is still removed in some scope. |
 
 ### The reviewer's own change, which somebody else must check
 

@@ -41,6 +41,9 @@ A run took 3.5 to 9 minutes.
 | `dd52f38e` | the same, to see the check fail | 34,247 | **broke** `waits`, `global` and `order` |
 | `8e194dad` | 5109, from `07279f2b` | 101,775 | held |
 | `8e194dad` | 932, and 951 for 100 s, which had failed before 0.1.0 | 45,427 and 60,816 | held |
+| `24e458c5` | 5110 | 69,595 | held |
+| `24e458c5` | 5111, `--losses` | 294,465 | held |
+| `24e458c5` | 5112 | 190,914 | held |
 
 ### Seed 5105
 

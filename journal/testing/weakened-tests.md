@@ -13,7 +13,7 @@ We tried to undo each weakening, without making CI flaky or much longer. [Someon
 | F4 | The simulation could go blunt unseen. | **Partly undone.** Every run has schedules alone catch fifteen planted bugs (`./test.sh canaries`). We also gave 196 bugs six seeds each: 60 were caught, 21 of them among the 106 that name a test. The whole of `-by-schedules` is still not run. |
 | F5 | A `--follow` that never cuts would pass. | **Undone.** Every outside run ends with `--follow` on the healed cluster, which must make a newer cut within a minute. |
 | F6 | No real failover had default admission. | **Replaced in the simulation,** which allows no refusal in a failover, and now none of a try beside a split or a merge. On processes `TestAFailoverWithDefaultAdmissionAtWorstShedsWrites` still allows `overloaded`, since a starved machine rightly says that. It shed none of 2,228 writes. |
-| F7 | Fewer packages run at once, and some without the race detector. | **Partly replaced.** `./test.sh raced` plays twelve schedules side by side under the detector, so it sees the catalog's and the shards' shared state again. The scenarios would take 14 minutes of CPU there. They, DynamoDB's largest items and the number of packages are unchanged. |
+| F7 | Fewer packages run at once, and some without the race detector. | **Partly replaced.** `./test.sh raced` plays twelve schedules side by side under the detector, so it sees the catalog's and the shards' shared state again. The scenarios take ten minutes there, and passed once at data format 5. They, DynamoDB's largest items and the number of packages are unchanged. |
 | F8 | `settle` extended its deadline. | **Replaced.** Pulls stay small, and [each copy earns only its own time](slow-copies.md). |
 | F9 | A standoff was excused if most disks may be old. | **Undone.** None may be current. Both stories passed 120 seeds, in which the operator acted once. |
 | F10 | Tests demand waits that they once forbade. | **Partly replaced.** `TestTwoThatRestartAtOnceServeBesideADeadThirdByDefault` keeps the default `--long-absence`, and has three tries, since a starved restart is not brief. The demanded waits stay, as each guards data. |

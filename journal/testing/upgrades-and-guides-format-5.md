@@ -44,6 +44,7 @@ A run took 3.5 to 9 minutes.
 | `24e458c5` | 5110 | 69,595 | held |
 | `24e458c5` | 5111, `--losses` | 294,465 | held |
 | `24e458c5` | 5112 | 190,914 | held |
+| `24e458c5` | 5113, from `dd52f38e` | 48,736 | held |
 
 ### Seed 5105
 

@@ -506,6 +506,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)
 - [An import's retries and single writes went round its window](bug-retries-go-round-the-window.md)
 - [Any reader could set or push out a consumer's lag](bug-reader-hides-anothers-lag.md)
+- [Two logs that are damaged in their last second stop their shards (open)](bug-two-logs-damaged-in-their-last-second.md)
 - [Damage to a log's last second passed for a torn write](bug-last-second-of-a-log.md)
 - [Losses that storage still has (open)](left-in-storage.md)
 - [Large transactions collapsed full links](bug-transactions-on-full-links.md)

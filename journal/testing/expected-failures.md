@@ -60,6 +60,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsFenceWaitsForATransaction`* | The wait of feeds |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
+| Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | One bad sector | `TestABadSectorCostsOnlyItsOwnSpace` | |
 | A full disk beside a dead node | `TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestReadsAtAStandstillOutlastAReboot` | |
 | A false alarm of an assertion | `TestALoggedCommandThatFailsAnAssertionStopsNoNode` | |

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -173,4 +175,46 @@ func TestTwoLogsThatAreCutShortKnowIt(t *testing.T) {
 		}
 		w.serves("with the whole logs")
 	}
+}
+
+// Two logs lose different frames, and the third is sound. After a quiet spell, summaries say what those frames had.
+func TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves(t *testing.T) {
+	t.Parallel()
+	stopsAfter := func(busy, quiet time.Duration) error {
+		w, load := worldWithTables(t, 1, 3)
+		id, _, _ := w.baseShardWith()
+		load.startClients()
+		w.sleep(busy)
+		var harms []func()
+		for _, m := range w.machines[:2] {
+			w.sleep(100 * time.Millisecond)
+			name := slices.Max(logNames(m.disk))
+			at := usedBytes(readFile(m.disk.files, name)) - 128
+			harms = append(harms, func() { m.flipBit(m.disk, name, at) })
+		}
+		w.sleep(50 * time.Millisecond)
+		load.stopped = true
+		w.sleep(quiet)
+		for _, m := range w.machines {
+			m.crash(false)
+		}
+		for _, harm := range harms {
+			harm()
+		}
+		for _, m := range w.machines {
+			m.boot()
+		}
+		if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, w.machines...) {
+			return errors.New("a shard is down, though all its nodes run")
+		}
+		return nil
+	}
+	if err := stopsAfter(time.Second/2, 3*time.Second); err != nil {
+		t.Fatalf("even after a quiet spell, %v", err)
+	}
+	stopped := stopsAfter(time.Second/2, 0)
+	if stopped == nil { // That second's summaries came between the damage and the crash. Half a second later they cannot.
+		stopped = stopsAfter(time.Second, 0)
+	}
+	xfail.Known(t, "two logs that are damaged in their last second stop their shards", stopped)
 }

@@ -1,0 +1,16 @@
+# Two logs that are damaged in their last second stop their shards (open)
+
+**Who found it.** The test of the core. 0.1.0 does the same.
+
+**How it showed.** All three nodes were killed. One frame was spoiled on each of two, about 30 and 20 puts before the end, and the
+third was sound. In both runs all gets were still unavailable after 45 s, also those of an idle table, and `status` advised
+`give-up --accept-data-loss`. It passed with one damaged node, or with a quiet second before the kill.
+
+**Cause,** by reading. A log is summarized once a second. Without a summary behind the gap, a node cannot tell which replicas have
+lost something, so it doubts them all. Two such nodes leave no majority.
+
+**Fix.** None was tried, since it was found too late. The wait is safe, and to end it would let doubtful disks go on.
+
+**Test.** `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves` is the expected failure. It also demands that the same damage
+mends itself after a quiet spell. Of six crashes 200 ms apart, four stopped the shard. The two that did not were a second apart,
+which fits the cause.

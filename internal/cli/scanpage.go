@@ -39,6 +39,9 @@ func (s pageScan) page(ctx context.Context) (first client.Page, err error) {
 				return all, err
 			}
 		}
+		if len(before) > 0 && !s.countable(all) { // Later walks might agree on the same miss.
+			break
+		}
 		before = append(before, ids)
 	}
 	return first, nil
@@ -76,9 +79,11 @@ func (s pageScan) identify(rows []client.Row) (ids []string, distinct bool) {
 	return ids, key == nil || len(slices.Compact(slices.Clone(ids))) == len(ids)
 }
 
-// hasAllCounted can judge only a page that stands for the whole scan.
+// countable is true only of a page that stands for the whole scan.
+func (s pageScan) countable(all client.Page) bool { return s.Cursor == "" && all.Cursor == "" }
+
 func (s pageScan) hasAllCounted(ctx context.Context, all client.Page) (bool, error) {
-	if s.Cursor != "" || all.Cursor != "" {
+	if !s.countable(all) {
 		return true, nil
 	}
 	count, err := s.count(ctx, s.Scan)

@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,16 +27,35 @@ func noteOf(view *topology.View, key *api.APIKey) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, view.Cluster, key.Id, key.Hash)))
 }
 
-// noteRevokedKey follows a call to revoke a key, whatever that was answered. It takes the catalog from before the call.
-func (s *Server) noteRevokedKey(host Host, before *topology.View, name string) {
-	for key := range before.EachAPIKey() {
-		if key.Name != name || host.View().APIKey(key.Id) != nil || s.RevokedKeys == nil {
-			continue
-		}
-		if err := s.RevokedKeys.Add(noteOf(before, key)); err != nil {
+// These end the notes that a call has begun to revoke a key, and that it was answered and left the key in place.
+const begunSuffix, sparedSuffix = "-begun", "-spared"
+
+// noteRevocation comes before a call to revoke a key, since the node may crash during it, and a retry then finds no key.
+// What it returns takes the catalog after the call, and the call's error.
+func (s *Server) noteRevocation(before *topology.View, name string) func(*topology.View, error) {
+	keys := before.APIKeys()
+	i := slices.IndexFunc(keys, func(key *api.APIKey) bool { return key.Name == name })
+	if i < 0 || s.RevokedKeys == nil {
+		return func(*topology.View, error) {}
+	}
+	note := func(suffix string) {
+		if err := s.RevokedKeys.Add(noteOf(before, keys[i]) + suffix); err != nil {
 			s.Log.Warn("this machine cannot note a revocation; make it again if you restore all nodes' directories", "key", name, "error", err)
 		}
 	}
+	note(begunSuffix)
+	return func(after *topology.View, err error) {
+		if after.APIKey(keys[i].Id) == nil {
+			note("")
+		} else if !errors.Is(err, &api.Error{Code: api.Error_OUTCOME_UNKNOWN}) {
+			note(sparedSuffix) // The call was refused, or repeated the revocation of an earlier key of that name.
+		}
+	}
+}
+
+func (s *Server) mayHaveRevoked(view *topology.View, key *api.APIKey) bool {
+	note := noteOf(view, key)
+	return s.RevokedKeys.Has(note) || s.RevokedKeys.Has(note+begunSuffix) && !s.RevokedKeys.Has(note+sparedSuffix)
 }
 
 func (s *Server) revivedKeys() (ids []uint32) {
@@ -45,7 +65,7 @@ func (s *Server) revivedKeys() (ids []uint32) {
 	}
 	view := b.Host.View()
 	for key := range view.EachAPIKey() {
-		if s.RevokedKeys.Has(noteOf(view, key)) {
+		if s.mayHaveRevoked(view, key) {
 			ids = append(ids, key.Id)
 		}
 	}

@@ -16,3 +16,6 @@ Before an operator's check ends a restored cluster's doubt, the node asks the ot
 key that an admin asked to revoke is ever noted. If that machine is lost too, nothing that is left shows the revocation.
 
 **Test.** `TestRevocationsOutlastARestoreOfAllDirectories`, which had an expected failure.
+
+The test of the last fixes killed the node during the call. The retry found no key, so nothing was noted. A call is now noted before it is
+sent, and counts unless it is answered with the key still there (`TestARevocationIsNotedThoughItsNodeCrashes`).

@@ -12,3 +12,6 @@ After eight walks it prints the first page with its cursor. That costs about thr
 is only a part of the scan can still lack a row that has crossed its cursor in both walks.
 
 **Test.** `TestTheScanOfAnIndexJoinsOnlyPagesThatHaveEachRecordOnce`, which failed without the check.
+
+The test of the last fixes found 4 of 20 full pages wrong, since any two of eight walks could agree on the same miss. A page that no count can
+judge is now joined only if the first two agree (`TestAFullPageIsNotJoinedOnceItsRowsWereSeenToMove`). Those can still miss or repeat the same row.

@@ -27,3 +27,25 @@ Disk use rose by 6 GiB. The ballast now grows with the write buffers, which prob
 On the path are a digest of each write, pages from one reading, pooled write buffers, byte counts of the queues, and
 four more syncs for each log segment. A file system that cannot reserve blocks pays two more syncs for each commit,
 which was not measured.
+
+## The writes' p99 again
+
+Five more pairs did not repeat that difference. In each commit three runs kept the limits.
+
+| Commit | µs an operation | Write p99, ms | Seconds that the CPUs waited for the host |
+|---|---|---|---|
+| dd52f38e | 140, 130, 130, 130, 128 | 43.5, 16.2, 170, 23.8, 17.4 | 23, 7, 24, 3, 2 |
+| c3fd6cb3 | 136, 132, 131, 126, 132 | 66.0, 71.7, 14.1, 12.4, 15.8 | 12, 50, 1, 1, 2 |
+
+Both made 310,000 to 380,000 flushes of the disk in a run. dd52f38e wrote 20,700 to 21,100 MiB, and c3fd6cb3 22,200 to 22,900.
+
+## All the fixes
+
+These include [the second sync](../bugs/bug-last-second-of-a-log.md), which by itself added about 3 ms to the writes' p99. The runs had 60 s.
+
+| Commit | µs an operation | Login p99, ms | Write p99, ms | Seconds waited for the host | Runs within the limits |
+|---|---|---|---|---|---|
+| dd52f38e | 143, 136, 133 | 2.46, 1.73, 1.31 | 30.7, 23.7, 25.5 | 57, 49, 6 | 1 of 3 |
+| e6f38f7c | 141, 137, 137 | 1.98, 1.89, 1.47 | 55.6, 34.6, 26.1 | 40, 51, 15 | 0 of 3 |
+
+No answer was wrong. Disk use was 13.7 to 14.1 GiB, against 7.5 to 8.2.

@@ -85,7 +85,7 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	xfail.Known(t, "a restore to new machines revives a key that a program revoked", revived)
 }
 
-// revokeAtAMachineThatIsLost revokes a key by the API, and removes the machine's note of that.
+// revokeAtAMachineThatIsLost revokes a key by the API, and removes the machine's notes of that.
 func (s *secured) revokeAtAMachineThatIsLost(t *testing.T, admin, name, secret string) {
 	c := s.client(t, admin)
 	before, err := c.Catalog(t.Context())
@@ -97,6 +97,7 @@ func (s *secured) revokeAtAMachineThatIsLost(t *testing.T, admin, name, secret s
 		if key.Name == name {
 			note := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, before.Cluster, key.Id, auth.Hash(secret))))
 			must(t, os.Remove(filepath.Join(state, "ledgerline-revoked", note)))
+			must(t, os.Remove(filepath.Join(state, "ledgerline-revoked", note+"-begun")))
 		}
 	}
 }

@@ -121,7 +121,8 @@ func TestAnEmptiedReplicaRefusesNobodyBecauseOfAnOldDisk(t *testing.T) {
 // The power fails again as a restored shard begins to serve, and one machine comes back on a disk of the abandoned history.
 func TestTheFirstWritesAfterARestoreAreNotAbandoned(t *testing.T) {
 	t.Parallel()
-	for _, served := range []time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+	for _, served := range []time.Duration{2, 5, 10, 15, 20, 30, 50, 75, 100, 200} {
+		served *= time.Millisecond
 		w, _ := worldWithTables(t, 1, 3)
 		id, _, _ := w.baseShardWith()
 		monday := w.copyDisks(w.machines)

@@ -13,3 +13,6 @@ refusals of single writes without a record, are still logged there.
 
 **Test.** `TestAFullDiskKeepsNoCancellationsOfStampedTransactions` and
 `TestSmallEntriesThatWriteLargeRowsAreAppliedInLittleMemory`.
+
+The test of the last fixes stopped two nodes in the same way by transactions of only checks. Those are now refused once deletes are
+(`TestAnExhaustedDiskLogsNoTransactionOfChecks`).

@@ -10,3 +10,4 @@
   under a name that is also set. The checker did not know that rule, and now allows it.
 - **Test:** `TestNoActionSetsAPathThatIsAlsoSetByName`.
 - **Cost:** Such updates used to pass, and still do at an old leader during an upgrade.
+- **Its first form** compared each action with each name, so that a large update was too much work (`TestManyFieldsBesideManyDottedActionsAreLittleWork`).

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -37,5 +38,18 @@ func TestNoActionSetsAPathThatIsAlsoSetByName(t *testing.T) {
 		if (err != nil) != (c.want == "") || err == nil && got.String() != c.want {
 			t.Errorf("%+v: got %v, %v", c, got, err)
 		}
+	}
+}
+
+func TestManyFieldsBesideManyDottedActionsAreLittleWork(t *testing.T) {
+	w := &api.WriteRequest{}
+	for i := range 3000 {
+		w.Fields = record.Doc(w.Fields).With(fmt.Sprint("f", i), record.Bool(true))
+	}
+	for i := range 200 {
+		w.Actions = append(w.Actions, act(api.Action_ADD, fmt.Sprint("m.n", i), value(`2`)))
+	}
+	if _, err := new(Evaluator).Update(nil, w); err != nil {
+		t.Error(err)
 	}
 }

@@ -75,6 +75,8 @@ type updater struct {
 	root edit
 	// innerNames are those of the names to set or remove that are paths.
 	innerNames map[string]bool
+	// dottedFields says which of the names to set have a dot. It is made when it is first needed.
+	dottedFields map[string]bool
 	// added counts the bytes of the new values, so that many copies of a large one are refused before they are made.
 	added int
 }
@@ -117,12 +119,19 @@ func (u *updater) setsTwice(a *api.Action, set record.Doc) bool {
 	if a.Op != api.Action_SET && a.Op != api.Action_ADD || !u.hasFormat5() || !strings.Contains(a.Path.Dotted, ".") {
 		return false
 	}
-	for name := range set.All() {
-		if _, enters := Below(a.Path.Dotted, name); !u.spend(1) || enters && bytes.IndexByte(name, '.') >= 0 || a.Path.Dotted == string(name) {
+	if u.dottedFields == nil {
+		u.dottedFields = map[string]bool{}
+		for name := range set.All() {
+			u.dottedFields[string(name)] = bytes.IndexByte(name, '.') >= 0
+		}
+	}
+	path := a.Path.Dotted
+	for end := range min(len(path), maxOuterNameBytes) {
+		if path[end] == '.' && u.dottedFields[path[:end]] {
 			return true
 		}
 	}
-	return false
+	return u.dottedFields[path]
 }
 
 // ReachesInside reports whether a name that an update sets or removes is a path into one of a record's fields.

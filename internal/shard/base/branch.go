@@ -149,6 +149,8 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	refusal := b.evaluate(w)
 	if refusal == nil && c.Op != wire.Commit_ABORT {
 		_, refusal = b.throttle.pressure(c)
+	} else if refusal == nil && !b.step.OnlyChecks && b.fullDisks.own.GetState() == api.Disk_EXHAUSTED {
+		refusal = b.NoRoom() // A check's result is kept. It goes on for as long as deletes do, since it may belong with some.
 	}
 	if refusal != nil {
 		return &wire.TxnOutcome{Refusal: refusal}, w.oldBytes, true

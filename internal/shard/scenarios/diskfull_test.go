@@ -156,3 +156,13 @@ func TestANewIndexLeavesOutARecordThatWasDeletedOnAFullDisk(t *testing.T) {
 	s.home("o1").Disk = nil
 	s.ready(openOrders()).query(&api.QueryRequest{}).shows("o2")
 }
+
+func TestAnExhaustedDiskLogsNoTransactionOfChecks(t *testing.T) {
+	s := begin(t)
+	s.home("ann").Disk = &wire.FullDisk{Node: 1, State: api.Disk_FULL}
+	s.Run(time.Second)
+	s.transact("ann", 1, checkAbsent("ann")).succeeds()
+	s.home("ann").Disk = &wire.FullDisk{Node: 1, State: api.Disk_EXHAUSTED}
+	s.Run(time.Second)
+	s.transact("ann", 2, checkAbsent("ann")).gets(api.Error_OVERLOADED)
+}

@@ -197,3 +197,7 @@ The rest of it belongs to an open bug.
 ### The reviewer's own change, which somebody else must check
 
 After seed 5105 had failed, test/outside gives retired nodes empty disks. [The runs](upgrades-and-guides-format-5.md#seed-5105) have the reason.
+Somebody who did not write that change has read it. No rule is changed, but the test no longer meets a cluster with retired nodes, so it is looser.
+The wait that it found is a known issue.
+
+Nobody else has checked three later changes: the two to planted bugs in [the runs](checks-format-5.md), and that a lost machine loses both of its notes of a revocation.

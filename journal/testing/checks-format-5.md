@@ -19,6 +19,14 @@
 | `.ci/run` | afbeae5c | Passed, in 16 minutes. A run at 434b987f was stopped for it, with no failure so far. |
 | The outside checker with `IfAbsent()`, seed 270111 | afbeae5c | All 33 plans held. |
 | The scripts of the 51 later finds | afbeae5c | 45 passed. Five of open bugs failed, and one ran out of time. That of a failed condition's item passed, though its bug is not fixed. |
+| The full models | c3fd6cb3 | All 471 checks gave what they should. Three models changed later, and their 28 checks did so at e6f38f7c. |
+| 2,111 schedules from 9400000 | c3fd6cb3 | Three failed, which ended the run. Two showed [a needless refusal](../bugs/update-sets-one-path-twice.md). In 9401913 replicas differed, since the simulation's operator gave up a node that was only stopped. |
+| Several thousand schedules from 9410000 | 670d48ce | 9414374 failed, by the rest of that refusal. The run was stopped, and gave no count. |
+| The testers' 287 scripts | b76fecba | 285 passed, and the same two could not be staged. |
+| `.ci/run`, at a load of 100 to 200 | a7b67e5b | Failed: a test's old name in the journal, and five tests of test/durability, whose clusters did not heal or start in time. Those were not traced. The package passed later on 17 CPUs, unchanged. |
+| All 414 planted bugs | e6f38f7c | Two were not caught. A second rule now covered `left-directory-is-trusted`, so that plant takes out both. The test of `later-backup-not-rebuilt` had lost its moment, and tries six more. Both are caught at 18d4b714. |
+| Loaded upgrades from dd52f38e and 07279f2b, with dd52f38e's shop and Python tests | e6f38f7c | Both passed. |
+| Schedules from 9500000 | e6f38f7c | None of the first 6,000 failed. |
 
 ## A stall that is not traced
 
@@ -68,3 +76,28 @@ They left these leads:
 - Paged SELECTs took over a minute with 60 ms between nodes, and one of an `each` index was refused.
 - One sign-up got `index_not_ready` just after a rebuild had shown as ready.
 - Long index keys may outrun the memory of moved rows, and a `CreateTable` with a bracketed attribute may get another id across the upgrade.
+
+## The last testers
+
+These began at c3fd6cb3 and later. Of the seven finds that were open above, five have since been fixed.
+
+| Part | Lost | Security | Wrong | Stops | Other |
+|---|--:|--:|--:|--:|--:|
+| The record against the promises | | | 5 | 2 | 1 |
+| The operator's tools | 3 | 1 | 3 | 2 | |
+| Clients and connectors | | | 3 | 3 | 3 |
+| The fixes to callers and tools | | | 2 | 3 | 1 |
+| The fixes to storage and recovery | | | 1 | 2 | 1 |
+| The last fixes | | 1 | 1 | 1 | |
+
+Two of these 39 are open: a backup that misses a set-back, and two logs that are damaged in their last second. The `scan`
+command's wrong pages are only rarer. Nobody has attacked the fixes after e6f38f7c.
+
+They left these leads:
+
+- A node whose standard error is blocked ignores SIGTERM, while `/healthz` says 200.
+- With 60 to 100 ms between nodes, single transactions time out during splits.
+- A condition on `l[0]` ignores the list if a field has that very name, and `b.x exists` holds for any list `b`.
+- In a resumed import, a line that is refused as `overloaded` may be overtaken by later ones of its run.
+- Refused native retries are still logged on a full disk.
+- With a feed that keeps 5 s and 1 MiB, five young stream positions were refused. The size may explain that.

@@ -20,6 +20,8 @@ import (
 type Notes interface {
 	Add(name string) error
 	Has(name string) bool
+	// Remove becomes durable with the next Add.
+	Remove(name string)
 }
 
 // noteOf names one key of one cluster, and no later one with its name, its id or its secret.
@@ -43,6 +45,7 @@ func (s *Server) noteRevocation(before *topology.View, name string) func(*topolo
 			s.Log.Warn("this machine cannot note a revocation; make it again if you restore all nodes' directories", "key", name, "error", err)
 		}
 	}
+	s.RevokedKeys.Remove(noteOf(before, keys[i]) + sparedSuffix)
 	note(begunSuffix)
 	return func(after *topology.View, err error) {
 		if after.APIKey(keys[i].Id) == nil {

@@ -10,6 +10,7 @@ import (
 type memoryNotes map[string]bool
 
 func (n memoryNotes) Add(name string) error { n[name] = true; return nil }
+func (n memoryNotes) Remove(name string)    { delete(n, name) }
 func (n memoryNotes) Has(name string) bool  { return n[name] }
 
 func TestARevocationIsNotedThoughItsNodeCrashes(t *testing.T) {
@@ -28,6 +29,7 @@ func TestARevocationIsNotedThoughItsNodeCrashes(t *testing.T) {
 	} {
 		s := new(Server)
 		s.RevokedKeys = memoryNotes{}
+		s.noteRevocation(with, "shop")(with, api.Errorf(api.Error_OVERLOADED, "the first try is refused"))
 		if end := s.noteRevocation(with, "shop"); c.after != nil {
 			end(c.after, c.err)
 		}

@@ -200,4 +200,5 @@ After seed 5105 had failed, test/outside gives retired nodes empty disks. [The r
 Somebody who did not write that change has read it. No rule is changed, but the test no longer meets a cluster with retired nodes, so it is looser.
 The wait that it found is a known issue.
 
-Nobody else has checked three later changes: the two to planted bugs in [the runs](checks-format-5.md), and that a lost machine loses both of its notes of a revocation.
+A last reader found `TestTheFirstWritesAfterARestoreAreNotAbandoned` stricter, and as strict that a lost machine loses both of its notes of a revocation.
+The refitted plant `left-directory-is-trusted` was looser. It is as it was again, and has a test of its own.

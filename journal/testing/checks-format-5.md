@@ -24,7 +24,7 @@
 | Several thousand schedules from 9410000 | 670d48ce | 9414374 failed, by the rest of that refusal. The run was stopped, and gave no count. |
 | The testers' 287 scripts | b76fecba | 285 passed, and the same two could not be staged. |
 | `.ci/run`, at a load of 100 to 200 | a7b67e5b | Failed: a test's old name in the journal, and five tests of test/durability, whose clusters did not heal or start in time. Those were not traced. The package passed later on 17 CPUs, unchanged. |
-| All 414 planted bugs | e6f38f7c | Two were not caught. A second rule now covered `left-directory-is-trusted`, so that plant takes out both. The test of `later-backup-not-rebuilt` had lost its moment, and tries six more. Both are caught at 18d4b714. |
+| All 414 planted bugs | e6f38f7c | Two were not caught. A second rule now covered `left-directory-is-trusted`, which has since got a test of its own. The test of `later-backup-not-rebuilt` had lost its moment, and tries six more. Both are now caught. |
 | Loaded upgrades from dd52f38e and 07279f2b, with dd52f38e's shop and Python tests | e6f38f7c | Both passed. |
 | Schedules from 9500000 | e6f38f7c | None of the first 6,000 failed. |
 
@@ -91,7 +91,8 @@ These began at c3fd6cb3 and later. Of the seven finds that were open above, five
 | The last fixes | | 1 | 1 | 1 | |
 
 Two of these 39 are open: a backup that misses a set-back, and two logs that are damaged in their last second. The `scan`
-command's wrong pages are only rarer. Nobody has attacked the fixes after e6f38f7c.
+command's wrong pages are only rarer. The fixes after e6f38f7c had only a reader, who found two gaps: a revocation
+went unnoted after a refused first try, and a name of 255 bytes could be set twice. Nobody has checked the fixes to those.
 
 They left these leads:
 

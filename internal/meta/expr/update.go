@@ -126,7 +126,7 @@ func (u *updater) setsTwice(a *api.Action, set record.Doc) bool {
 		}
 	}
 	path := a.Path.Dotted
-	for end := range min(len(path), maxOuterNameBytes) {
+	for end := range min(len(path), maxOuterNameBytes+1) {
 		if path[end] == '.' && u.dottedFields[path[:end]] {
 			return true
 		}

@@ -305,6 +305,18 @@ func TestAnOriginalThatWasCopiedBeforeItHadATenureIsLeftToo(t *testing.T) {
 	demand(t, dir, Own)
 }
 
+func TestAnOriginalWithoutATenureIsKnownByItsBirthmark(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	dir, _, _ := marked(t)
+	must(t, removeOthers(dir, tenurePrefix))
+	copied := t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	must(t, demand(t, copied, Copied).SetOrigin(Own))
+	must(t, demand(t, copied, Own).NoteOriginal())
+	demand(t, dir, Copied)
+}
+
 func TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted(t *testing.T) {
 	for _, adopted := range []string{"the original", "its copy"} {
 		t.Setenv("XDG_STATE_HOME", t.TempDir())

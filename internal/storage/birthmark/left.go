@@ -37,6 +37,13 @@ func (kind MachineNotes) Add(name string) error {
 	return noteLeft(kind.dir(), name)
 }
 
+// Remove forgets a name. That becomes durable with the next Add, which also reports a directory that cannot be written.
+func (kind MachineNotes) Remove(name string) {
+	if kind.Has(name) {
+		_ = os.Remove(filepath.Join(kind.dir(), name))
+	}
+}
+
 // Has reports whether a name is kept.
 func (kind MachineNotes) Has(name string) bool {
 	_, err := os.Stat(filepath.Join(kind.dir(), name))

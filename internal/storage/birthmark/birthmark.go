@@ -137,14 +137,15 @@ func open(dir string, need Need, identify func(string) (identity, error)) (*File
 	if err := f.judge(stored, need, identify); err != nil {
 		return nil, err
 	}
+	// The machine's notes come last, since they take long to list, and a running node renews a birthmark that has been read.
+	if wasLeft(stored.Identity) || tenureHasEnded(filepath.Dir(f.path)) {
+		f.origin = Copied
+	}
 	return f, nil
 }
 
 func (f *File) judge(stored content, need Need, identify func(string) (identity, error)) error {
-	if f.origin = stored.Origin; wasLeft(stored.Identity) || tenureHasEnded(filepath.Dir(f.path)) {
-		f.origin = Copied
-	}
-	switch {
+	switch f.origin = stored.Origin; {
 	case stored.Identity == identity{}: // Version 0.1.0 made no twins.
 		f.unproven = true
 	case stored.Identity == unsure:

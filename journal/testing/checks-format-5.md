@@ -26,7 +26,7 @@
 | `.ci/run`, at a load of 100 to 200 | a7b67e5b | Failed: a test's old name in the journal, and five tests of test/durability, whose clusters did not heal or start in time. Those were not traced. The package passed later on 17 CPUs, unchanged. |
 | All 414 planted bugs | e6f38f7c | Two were not caught. A second rule now covered `left-directory-is-trusted`, which has since got a test of its own. The test of `later-backup-not-rebuilt` had lost its moment, and tries six more. Both are now caught. |
 | Loaded upgrades from dd52f38e and 07279f2b, with dd52f38e's shop and Python tests | e6f38f7c | Both passed. |
-| Schedules from 9500000 | e6f38f7c | One of the first 14,000 failed: in 9512600 two replicas differ. |
+| Schedules from 9500000 | e6f38f7c | One of the first 14,000 failed, by [a bug that lost committed entries](../bugs/bug-removed-voter-passes-for-a-learner.md). |
 | `.ci/run`, beside those schedules | e1ee7f4a | Failed `TestANodeWithADamagedBirthmarkCatchesUpUnaided`. `IsCopy` listed the machine's 1,100 notes between its reading of a birthmark and its look at the file, which the running node had by then renewed. The notes now come last. The unchanged test then passed 12 of 12 runs. |
 
 ## A stall that is not traced

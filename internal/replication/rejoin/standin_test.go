@@ -178,3 +178,21 @@ func TestAnEmptyReplicaKeepsItsAdoptedHistoryWhileAMemberIsSilent(t *testing.T) 
 		t.Error("it heeds the stale copy")
 	}
 }
+
+// Until its removal is sealed, its vote may still count. It may have committed entries with the silent voter alone.
+func TestAVoterThatHasJustBeenRemovedDoesNotPassForALearner(t *testing.T) {
+	all := []*api.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}, {Replica: 4, Node: 4}}
+	f := Facts{
+		Node: 1, Group: &wire.Group{Voters: all[:3], Index: 1}, Plan: &api.Shard{Members: all, Version: 9},
+		Lost: func(api.NodeID) bool { return false }, Down: func(node api.NodeID) bool { return node == 2 },
+	}
+	s := resume(1, nil)
+	s.recover(Start{})
+	for _, v := range all[2:] {
+		later := &wire.Group{Voters: all[1:], Index: 21, Removed: all[0], Unsealed: true}
+		s.answered(&wire.RejoinAnswer{From: v.Replica, Vector: s.Vector(), Current: true, Group: later}, f)
+	}
+	if awaited := s.waitingFor(f); len(awaited) != 1 {
+		t.Errorf("it waits for %v", awaited)
+	}
+}

@@ -24,12 +24,15 @@ var (
 	format3 string
 	//go:embed format-4.txt
 	format4 string
+	//go:embed format-5.txt
+	format5 string
 )
 
 // released has the record of each format before the newest.
 var released = map[uint32]func() record{
 	FirstFormat: sync.OnceValue(func() record { return readRecord(format3) }),
 	Format4:     sync.OnceValue(func() record { return readRecord(format4) }),
+	Format5:     sync.OnceValue(func() record { return readRecord(format5) }),
 }
 
 // Lacks reports whether a cluster has yet to rise to the needed format. A copy of the catalog that is still empty has
@@ -40,7 +43,7 @@ func Lacks(format, needed uint32) bool { return format >= FirstFormat && format 
 func Behind(format uint32) bool { return Lacks(format, Format4) }
 
 // Gated reports whether Permit and Strip have anything to do at a format.
-func Gated(format uint32) bool { return Lacks(format, Format5) }
+func Gated(format uint32) bool { return Lacks(format, Format6) }
 
 // Permit refuses a request that uses anything which a cluster's data format lacks.
 // At the newest format that costs one comparison.
@@ -131,7 +134,7 @@ func (r record) hasField(field protoreflect.FieldDescriptor) bool {
 	return r[member{field.Parent().FullName(), int(field.Number())}]
 }
 
-// firstUnknown names the first part of a message that format 3 lacks, or returns "" if there is none.
+// firstUnknown names the first part of a message that the format lacks, or returns "" if there is none.
 func (r record) firstUnknown(m protoreflect.Message) string {
 	described := m.Descriptor()
 	if !r[member{described.FullName(), wholeType}] {

@@ -18,6 +18,7 @@ func TestTheRecordOfAReleasedFormatNeverChanges(t *testing.T) {
 	for _, r := range []struct{ commit, text, sum string }{
 		{"07279f2b", format3, "1f30be5791b9425579ac81c5af907c951f97c6cee6d889581f36709f390e878a"},
 		{"dd52f38e", format4, "9edfbdec21f4d917fa25d9493683f86d3f71e8a4a89c6b5bb6112afb52770959"},
+		{"00d62b12", format5, "e371024d7e12ede799e05086630a48f55ec22377da2a7c73da3fee4d1ac63707"},
 	} {
 		if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.text))); got != r.sum {
 			t.Errorf("the record of the format of commit %s is not as that commit has it", r.commit)

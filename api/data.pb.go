@@ -40,7 +40,7 @@ const (
 	Error_NOT_LEADER Error_Code = 12
 	// Native protocol only: the shard is gone, so read the catalog again. This try wrote nothing.
 	Error_SHARD_GONE Error_Code = 13
-	// A change feed cannot go on from this cursor without a gap.
+	// A change feed cannot go on from this cursor without a gap, or a walk without perhaps missing or repeating a row.
 	Error_CURSOR_EXPIRED Error_Code = 14
 )
 
@@ -1457,7 +1457,13 @@ type ScanRequest struct {
 	// The reply has, in place of rows, the latest changes of the segment. It is for `ledgerline export`.
 	Follow *Follow `protobuf:"bytes,32,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Native protocol only. Unless 0, an index shard stops early once it has checked so many rows, or its own limit.
-	MaxChecked    uint32 `protobuf:"varint,33,opt,name=max_checked,json=maxChecked,proto3" json:"max_checked,omitempty"`
+	MaxChecked uint32 `protobuf:"varint,33,opt,name=max_checked,json=maxChecked,proto3" json:"max_checked,omitempty"`
+	// The scan of an index reads that index, and not its table. That is quicker by as much as the index is smaller. It is off since
+	// the pages may then miss or repeat a row whose indexed fields change. Turn it on for a sparse index of a large table.
+	// See journal/indexes/exact-walks.md.
+	Inexact bool `protobuf:"varint,34,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	// Native protocol only. Unless 0, a base shard makes the rows of `index` from its records, and this identifies the definition.
+	RowsOf        uint64 `protobuf:"fixed64,35,opt,name=rows_of,json=rowsOf,proto3" json:"rows_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1627,20 @@ func (x *ScanRequest) GetFollow() *Follow {
 func (x *ScanRequest) GetMaxChecked() uint32 {
 	if x != nil {
 		return x.MaxChecked
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
+}
+
+func (x *ScanRequest) GetRowsOf() uint64 {
+	if x != nil {
+		return x.RowsOf
 	}
 	return 0
 }
@@ -2129,7 +2149,10 @@ type QueryRequest struct {
 	Total bool `protobuf:"varint,25,opt,name=total,proto3" json:"total,omitempty"`
 	// Native protocol only, for a caller that joins the pages of several values. The page also has the records that have left its
 	// range for another value within so long, as they are now, and in the places that they left. It is never a lookup.
-	LookBackMs    uint32 `protobuf:"varint,26,opt,name=look_back_ms,json=lookBackMs,proto3" json:"look_back_ms,omitempty"`
+	LookBackMs uint32 `protobuf:"varint,26,opt,name=look_back_ms,json=lookBackMs,proto3" json:"look_back_ms,omitempty"`
+	// The page goes on from its cursor even if a row has moved across that, instead of failing. It is off since the walk may then
+	// miss or repeat that row. Turn it on to page through a list whose order keeps changing. See journal/indexes/exact-walks.md.
+	Inexact       bool `protobuf:"varint,27,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2288,6 +2311,13 @@ func (x *QueryRequest) GetLookBackMs() uint32 {
 		return x.LookBackMs
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
 }
 
 // Bound is one end of a range of the sort fields.
@@ -3000,7 +3030,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xb3\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xe6\x04\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -3024,7 +3054,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\x12-\n" +
 	"\x06follow\x18  \x01(\v2\x15.ledgerline.v1.FollowR\x06follow\x12\x1f\n" +
 	"\vmax_checked\x18! \x01(\rR\n" +
-	"maxChecked\"v\n" +
+	"maxChecked\x12\x18\n" +
+	"\ainexact\x18\" \x01(\bR\ainexact\x12\x17\n" +
+	"\arows_of\x18# \x01(\x06R\x06rowsOf\"v\n" +
 	"\x06Follow\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x06R\x06reader\x121\n" +
@@ -3062,7 +3094,7 @@ const file_api_data_proto_rawDesc = "" +
 	"duplicates\x123\n" +
 	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowed\x12\x18\n" +
 	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
-	"\a_lag_ms\"\x87\x04\n" +
+	"\a_lag_ms\"\xa1\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -3085,7 +3117,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\x12\x14\n" +
 	"\x05total\x18\x19 \x01(\bR\x05total\x12 \n" +
 	"\flook_back_ms\x18\x1a \x01(\rR\n" +
-	"lookBackMs\"=\n" +
+	"lookBackMs\x12\x18\n" +
+	"\ainexact\x18\x1b \x01(\bR\ainexact\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
 	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xc4\x02\n" +

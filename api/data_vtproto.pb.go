@@ -483,6 +483,8 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Bulk = m.Bulk
 	r.Follow = m.Follow.CloneVT()
 	r.MaxChecked = m.MaxChecked
+	r.Inexact = m.Inexact
+	r.RowsOf = m.RowsOf
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -735,6 +737,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	r.MaxBytes = m.MaxBytes
 	r.Total = m.Total
 	r.LookBackMs = m.LookBackMs
+	r.Inexact = m.Inexact
 	if rhs := m.Match; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1610,6 +1613,12 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	if this.MaxChecked != that.MaxChecked {
 		return false
 	}
+	if this.Inexact != that.Inexact {
+		return false
+	}
+	if this.RowsOf != that.RowsOf {
+		return false
+	}
 	if this.Bulk != that.Bulk {
 		return false
 	}
@@ -1979,6 +1988,9 @@ func (this *QueryRequest) EqualVT(that *QueryRequest) bool {
 		return false
 	}
 	if this.LookBackMs != that.LookBackMs {
+		return false
+	}
+	if this.Inexact != that.Inexact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3373,6 +3385,26 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.RowsOf != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RowsOf))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.Inexact {
+		i--
+		if m.Inexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MaxChecked != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxChecked))
 		i--
@@ -4006,6 +4038,18 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inexact {
+		i--
+		if m.Inexact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.LookBackMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookBackMs))
@@ -5215,6 +5259,12 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.MaxChecked != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxChecked))
 	}
+	if m.Inexact {
+		n += 3
+	}
+	if m.RowsOf != 0 {
+		n += 10
+	}
 	if m.Bulk {
 		n += 3
 	}
@@ -5481,6 +5531,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	}
 	if m.LookBackMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LookBackMs))
+	}
+	if m.Inexact {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8850,6 +8903,36 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inexact = bool(v != 0)
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RowsOf", wireType)
+			}
+			m.RowsOf = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RowsOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)
@@ -10521,6 +10604,26 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inexact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inexact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Load = m.Load.CloneVT()
 	r.Txn = m.Txn.CloneVT()
 	r.Lapses = m.Lapses.CloneVT()
+	r.DroppedOrders = m.DroppedOrders
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -203,6 +204,13 @@ func (m *Commit) CloneVT() *Commit {
 			tmpContainer[k] = tmpBytes
 		}
 		r.LocalDeletes = tmpContainer
+	}
+	if rhs := m.LocalMoves; rhs != nil {
+		tmpContainer := make([]*Move, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LocalMoves = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -381,6 +389,7 @@ func (m *Scan) CloneVT() *Scan {
 	r.Start = m.Start
 	r.Rows = m.Rows
 	r.Done = m.Done
+	r.MovedBefore = m.MovedBefore
 	if rhs := m.Origin; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -511,6 +520,9 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Captured = m.Captured.CloneVT()
 	r.Lapses = m.Lapses.CloneVT()
 	r.TrailLeftBehindMs = m.TrailLeftBehindMs
+	r.Moves = m.Moves.CloneVT()
+	r.MovedOrders = m.MovedOrders
+	r.InheritedOrders = m.InheritedOrders
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -654,6 +666,7 @@ func (m *Final) CloneVT() *Final {
 	r.Captured = m.Captured.CloneVT()
 	r.CapturedApart = m.CapturedApart
 	r.TrailUntilMs = m.TrailUntilMs
+	r.MovedOrders = m.MovedOrders
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Table = vtpb.CloneVT()
@@ -1085,6 +1098,9 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 	if this.Reconciled != that.Reconciled {
 		return false
 	}
+	if this.DroppedOrders != that.DroppedOrders {
+		return false
+	}
 	if !this.Fill.EqualVT(that.Fill) {
 		return false
 	}
@@ -1312,6 +1328,23 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		vy := that.LocalDeletes[i]
 		if string(vx) != string(vy) {
 			return false
+		}
+	}
+	if len(this.LocalMoves) != len(that.LocalMoves) {
+		return false
+	}
+	for i, vx := range this.LocalMoves {
+		vy := that.LocalMoves[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Move{}
+			}
+			if q == nil {
+				q = &Move{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if !this.Capture.EqualVT(that.Capture) {
@@ -1581,6 +1614,9 @@ func (this *Scan) EqualVT(that *Scan) bool {
 	if string(this.Origin) != string(that.Origin) {
 		return false
 	}
+	if this.MovedBefore != that.MovedBefore {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1839,6 +1875,15 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 			}
 		}
 	}
+	if !this.Moves.EqualVT(that.Moves) {
+		return false
+	}
+	if this.MovedOrders != that.MovedOrders {
+		return false
+	}
+	if this.InheritedOrders != that.InheritedOrders {
+		return false
+	}
 	if !this.Captured.EqualVT(that.Captured) {
 		return false
 	}
@@ -2009,6 +2054,9 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if this.TrailUntilMs != that.TrailUntilMs {
+		return false
+	}
+	if this.MovedOrders != that.MovedOrders {
 		return false
 	}
 	if this.EraDue != that.EraDue {
@@ -2651,6 +2699,14 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.DroppedOrders != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DroppedOrders))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Reconciled {
 		i--
 		if m.Reconciled {
@@ -2939,6 +2995,20 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.LocalMoves) > 0 {
+		for iNdEx := len(m.LocalMoves) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LocalMoves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if len(m.LocalDeletes) > 0 {
 		for iNdEx := len(m.LocalDeletes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3585,6 +3655,16 @@ func (m *Scan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MovedBefore {
+		i--
+		if m.MovedBefore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Origin) > 0 {
 		i -= len(m.Origin)
 		copy(dAtA[i:], m.Origin)
@@ -3926,6 +4006,34 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.InheritedOrders != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InheritedOrders))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.MovedOrders != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MovedOrders))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.Moves != nil {
+		size, err := m.Moves.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Copies) > 0 {
 		for iNdEx := len(m.Copies) - 1; iNdEx >= 0; iNdEx-- {
@@ -4370,6 +4478,14 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.MovedOrders != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MovedOrders))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.TrailUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailUntilMs))
@@ -5426,6 +5542,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Reconciled {
 		n += 3
 	}
+	if m.DroppedOrders != 0 {
+		n += 10
+	}
 	if m.Fill != nil {
 		l = m.Fill.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5607,6 +5726,12 @@ func (m *Commit) SizeVT() (n int) {
 	if len(m.LocalDeletes) > 0 {
 		for _, b := range m.LocalDeletes {
 			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LocalMoves) > 0 {
+		for _, e := range m.LocalMoves {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5813,6 +5938,9 @@ func (m *Scan) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MovedBefore {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5964,6 +6092,16 @@ func (m *BaseState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Moves != nil {
+		l = m.Moves.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MovedOrders != 0 {
+		n += 10
+	}
+	if m.InheritedOrders != 0 {
+		n += 10
+	}
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6109,6 +6247,9 @@ func (m *Final) SizeVT() (n int) {
 	}
 	if m.TrailUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailUntilMs))
+	}
+	if m.MovedOrders != 0 {
+		n += 10
 	}
 	if m.EraDue {
 		n += 3
@@ -6796,6 +6937,16 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reconciled = bool(v != 0)
+		case 22:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedOrders", wireType)
+			}
+			m.DroppedOrders = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DroppedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 42:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fill", wireType)
@@ -8024,6 +8175,40 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LocalDeletes = append(m.LocalDeletes, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalMoves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LocalMoves = append(m.LocalMoves, &Move{})
+			if err := m.LocalMoves[len(m.LocalMoves)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capture", wireType)
@@ -9240,6 +9425,26 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Origin = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedBefore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovedBefore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10160,6 +10365,62 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Moves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Moves == nil {
+				m.Moves = &MoveLog{}
+			}
+			if err := m.Moves.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedOrders", wireType)
+			}
+			m.MovedOrders = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 46:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedOrders", wireType)
+			}
+			m.InheritedOrders = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Captured", wireType)
@@ -11028,6 +11289,16 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedOrders", wireType)
+			}
+			m.MovedOrders = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 125:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)

@@ -226,7 +226,11 @@ type IndexState struct {
 	// Some transaction has claimed a value here beside the entry of the record that gives it away.
 	HasTransfers bool `protobuf:"varint,220,opt,name=has_transfers,json=hasTransfers,proto3" json:"has_transfers,omitempty"`
 	// The first values that several records shared at the last walk. Only a rebuild is validated with any.
-	Shared        []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
+	Shared []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
+	// nil until a row has moved.
+	Moves *MoveLog `protobuf:"bytes,21,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Rows may have moved before this build began.
+	MovedBefore   bool `protobuf:"varint,22,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +405,20 @@ func (x *IndexState) GetShared() []*api.Duplicate {
 	return nil
 }
 
+func (x *IndexState) GetMoves() *MoveLog {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *IndexState) GetMovedBefore() bool {
+	if x != nil {
+		return x.MovedBefore
+	}
+	return false
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +502,7 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
 	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x121\n" +
-	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\xa4\x06\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\xf7\x06\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -510,7 +528,9 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"releasedUs\x12\x1d\n" +
 	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12$\n" +
 	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\x121\n" +
-	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\x88\x01\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\x12.\n" +
+	"\x05moves\x18\x15 \x01(\v2\x18.ledgerline.wire.MoveLogR\x05moves\x12!\n" +
+	"\fmoved_before\x18\x16 \x01(\bR\vmovedBefore\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
@@ -542,7 +562,8 @@ var file_internal_wire_indexstate_proto_goTypes = []any{
 	(*Incarnation)(nil),     // 8: ledgerline.wire.Incarnation
 	(*api.ReshardStep)(nil), // 9: ledgerline.v1.ReshardStep
 	(*api.Duplicate)(nil),   // 10: ledgerline.v1.Duplicate
-	(*Position)(nil),        // 11: ledgerline.wire.Position
+	(*MoveLog)(nil),         // 11: ledgerline.wire.MoveLog
+	(*Position)(nil),        // 12: ledgerline.wire.Position
 }
 var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
@@ -558,12 +579,13 @@ var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	7,  // 10: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
 	8,  // 11: ledgerline.wire.IndexState.logged_vector:type_name -> ledgerline.wire.Incarnation
 	10, // 12: ledgerline.wire.IndexState.shared:type_name -> ledgerline.v1.Duplicate
-	11, // 13: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 13: ledgerline.wire.IndexState.moves:type_name -> ledgerline.wire.MoveLog
+	12, // 14: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_indexstate_proto_init() }

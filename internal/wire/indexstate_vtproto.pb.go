@@ -100,6 +100,8 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.ReleasedUs = m.ReleasedUs
 	r.Redundant = m.Redundant
 	r.HasTransfers = m.HasTransfers
+	r.Moves = m.Moves.CloneVT()
+	r.MovedBefore = m.MovedBefore
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -470,6 +472,12 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 		}
 	}
 	if this.Suspicions != that.Suspicions {
+		return false
+	}
+	if !this.Moves.EqualVT(that.Moves) {
+		return false
+	}
+	if this.MovedBefore != that.MovedBefore {
 		return false
 	}
 	if this.ReleasedUs != that.ReleasedUs {
@@ -863,6 +871,30 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.MovedBefore {
+		i--
+		if m.MovedBefore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Moves != nil {
+		size, err := m.Moves.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Suspicions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspicions))
@@ -1342,6 +1374,13 @@ func (m *IndexState) SizeVT() (n int) {
 	}
 	if m.Suspicions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspicions))
+	}
+	if m.Moves != nil {
+		l = m.Moves.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MovedBefore {
+		n += 3
 	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
@@ -2691,6 +2730,62 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Moves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Moves == nil {
+				m.Moves = &MoveLog{}
+			}
+			if err := m.Moves.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedBefore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovedBefore = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)

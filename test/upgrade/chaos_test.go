@@ -17,9 +17,13 @@ import (
 // The checker gets the whole history of chaos's load, with its random tables, from before the upgrade until after it.
 func TestEveryPromiseHoldsThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
+	forEachReleaseSince(t, version.Format4, checkPromisesThroughAnUpgrade)
+}
+
+func checkPromisesThroughAnUpgrade(t *testing.T, format uint32) {
 	const eachStage = 3 * time.Second
 	link, newProgram := filepath.Join(t.TempDir(), "ledgerline"), localtest.PlainBinary(t)
-	must(t, os.Symlink(oldRelease(t, version.Format4).program, link))
+	must(t, os.Symlink(oldRelease(t, format).program, link))
 	cfg := chaos.Config{
 		Workload: workload.Config{Seed: 1, Shards: 12, Clients: 32, Rate: 100},
 		Nodes:    3, Dir: t.TempDir(), Binary: link, Out: t.Output(),

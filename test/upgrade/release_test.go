@@ -17,10 +17,17 @@ import (
 )
 
 // commits has the releases from which clusters are upgraded, by their data formats.
-var commits = map[uint32]string{version.FirstFormat: "07279f2b", version.Format4: "dd52f38e"}
+var commits = map[uint32]string{version.FirstFormat: "07279f2b", version.Format4: "dd52f38e", version.Format5: "00d62b12"}
 
 func forEachRelease(t *testing.T, test func(t *testing.T, format uint32)) {
+	forEachReleaseSince(t, version.FirstFormat, test)
+}
+
+func forEachReleaseSince(t *testing.T, oldest uint32, test func(t *testing.T, format uint32)) {
 	for format, commit := range commits {
+		if format < oldest {
+			continue
+		}
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			test(t, format)

@@ -17,7 +17,16 @@ const items = 1500
 
 func TestAClusterUpgradesFromFormat4UnderLoadAndCanGoBack(t *testing.T) {
 	t.Parallel()
-	old, this := oldRelease(t, version.Format4), thisRelease(t)
+	upgradeUnderLoadAndGoBack(t, version.Format4)
+}
+
+func TestAClusterUpgradesFromFormat5UnderLoadAndCanGoBack(t *testing.T) {
+	t.Parallel()
+	upgradeUnderLoadAndGoBack(t, version.Format5)
+}
+
+func upgradeUnderLoadAndGoBack(t *testing.T, format uint32) {
+	old, this := oldRelease(t, format), thisRelease(t)
 	f := startFleet(t, old, local.Config{})
 	past := makePast(f, old.format)
 	feed := fillItems(f.gateway(0))
@@ -30,7 +39,7 @@ func TestAClusterUpgradesFromFormat4UnderLoadAndCanGoBack(t *testing.T) {
 	}
 
 	install(1, this)
-	checkMeanings(f.gateway(1), false)
+	checkMeanings(f.gateway(1), format >= version.Format5)
 	f.checkCursorsCross()
 	reshard(t, f.client, "items", 8)
 	install(0, this) // The first node is the one that the catalog prefers as its leader.

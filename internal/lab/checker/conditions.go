@@ -39,7 +39,11 @@ func passes(c *api.Condition, r history.Record) bool {
 	for i, o := range c.Operands {
 		values[i], _ = operand(o, r)
 	}
-	if first := c.Operands[0]; first.Op == api.Operand_PATH && len(valuesAt(first.Path, r)) > 1 {
+	first := c.Operands[0]
+	if first.Op == api.Operand_OR_ELSE {
+		first = first.Operands[0]
+	}
+	if first.Op == api.Operand_PATH && len(valuesAt(first.Path, r)) > 1 {
 		return all(valuesAt(first.Path, r), func(v any) bool { return test(c.Op, v, values[1:]) })
 	}
 	return test(c.Op, values[0], values[1:])
@@ -48,11 +52,26 @@ func passes(c *api.Condition, r history.Record) bool {
 // passesShort applies a comparison in the short form, where an absent field counts as null.
 func passesShort(c *api.Condition, r history.Record) bool {
 	other, _ := operand(&api.Operand{Value: c.Value}, r)
-	values := valuesAt(&api.Path{Dotted: c.Field}, r)
+	values := valuesAt(pathOf(c.Field), r)
 	if len(values) == 0 {
 		values = []any{nil}
 	}
 	return all(values, func(v any) bool { return test(c.Op, v, []any{other}) })
+}
+
+// pathOf reads a well-formed path such as "lines[2].sku".
+func pathOf(text string) *api.Path {
+	dotted, rest, _ := strings.Cut(text, "[")
+	p := &api.Path{Dotted: dotted}
+	for _, step := range strings.FieldsFunc(rest, func(c rune) bool { return c == '[' || c == '.' }) {
+		if digits, isIndex := strings.CutSuffix(step, "]"); isIndex {
+			index, _ := strconv.Atoi(digits)
+			p.Steps = append(p.Steps, &api.Step{Index: new(uint32(index))})
+		} else {
+			p.Steps = append(p.Steps, &api.Step{Name: step})
+		}
+	}
+	return p
 }
 
 func all[T any](list []T, such func(T) bool) bool {
@@ -166,8 +185,21 @@ func child(v, step any) (inner any, fits bool) {
 	return absent{}, isList && byIndex
 }
 
+// named returns the values at a dotted path, which goes through maps alone.
+func named(path string, r history.Record) (values []any) {
+	for name, v := range r {
+		rest, enters := strings.CutPrefix(path, name+".")
+		if inner, isMap := v.(history.Map); enters && isMap {
+			values = append(values, named(rest, inner.Record())...)
+		} else if name == path {
+			values = append(values, v)
+		}
+	}
+	return values
+}
+
 func valuesAt(p *api.Path, r history.Record) []any {
-	values := r.At(p.Dotted)
+	values := named(p.Dotted, r)
 	if p.Dotted == "" {
 		values = []any{history.NewMap(r)}
 	}

@@ -12,6 +12,9 @@ import (
 // Each of these fields mostly holds one kind, so that most actions on it succeed.
 const counter, tags, log = "p.count", "tags", "log"
 
+// firstOfLog is the path of an item, and now and then also the name of a field.
+const firstOfLog = log + "[0]"
+
 var (
 	sets = []any{
 		history.NewSet("a"), history.NewSet("", "a", "b"), history.NewSet("b", "é"), history.NewSet("a", "é"),
@@ -22,7 +25,7 @@ var (
 
 // path draws one in either spelling, which may go on into a list.
 func (t *Table) path(rng *rand.Rand) *api.Path {
-	p := &api.Path{Dotted: oneOf(rng, slices.Concat(paths, []string{"p", "p.q", counter, tags, log, log})...)}
+	p := &api.Path{Dotted: oneOf(rng, slices.Concat(paths, []string{"p", "p.q", counter, tags, log, log, log + ".x"})...)}
 	intoList := p.Dotted == log && chance(rng, 60) || chance(rng, 3)
 	if chance(rng, 30) {
 		for name := range strings.SplitSeq(p.Dotted, ".") {
@@ -74,6 +77,10 @@ func (t *Table) Condition(rng *rand.Rand, depth int) *api.Condition {
 		}
 		return c
 	}
+	if c.Op <= api.Condition_GE && chance(rng, 25) {
+		c.Field, c.Value = oneOf(rng, oneOf(rng, paths...), firstOfLog, log+"[1].x", log+".x"), history.EncodeValue(t.scalar(rng))
+		return c
+	}
 	add := func(operands ...*api.Operand) { c.Operands = append(c.Operands, operands...) }
 	ordered := func() *api.Operand {
 		if o := t.operand(rng, 1); o.Op != api.Operand_VALUE {
@@ -83,6 +90,8 @@ func (t *Table) Condition(rng *rand.Rand, depth int) *api.Condition {
 	}
 	if add(&api.Operand{Op: api.Operand_PATH, Path: t.path(rng)}); chance(rng, 15) {
 		c.Operands[0] = call(api.Operand_SIZE, c.Operands[0])
+	} else if chance(rng, 15) {
+		c.Operands[0] = call(api.Operand_OR_ELSE, c.Operands[0], history.Literal(nil))
 	}
 	switch c.Op {
 	case api.Condition_EXISTS:
@@ -113,6 +122,7 @@ func (t *Table) Actions(rng *rand.Rand) (actions []*api.Action) {
 	add(50, api.Action_ADD, &api.Path{Dotted: counter}, history.Literal(oneOf[any](rng, int64(1), int64(-3), decimal("0.10"), oneOf(rng, oneOf(rng, numbers...)...))))
 	add(30, oneOf(rng, api.Action_ADD, api.Action_DELETE), &api.Path{Dotted: tags}, history.Literal(oneOf(rng, sets...)))
 	add(30, api.Action_SET, &api.Path{Dotted: log}, call(api.Operand_CONCAT, logged, history.Literal(oneOf(rng, compounds[:3]...))))
+	add(3, api.Action_SET, &api.Path{Steps: []*api.Step{{Name: firstOfLog}}}, history.Literal(t.scalar(rng)))
 	for range 2 {
 		add(15, oneOf(rng, api.Action_SET, api.Action_SET, api.Action_ADD), t.path(rng), t.operand(rng, 2))
 		add(15, api.Action_REMOVE, t.path(rng), nil)

@@ -50,23 +50,26 @@ func (e *Evaluator) holds(c *api.Condition) bool {
 		return e.holdsShort(c)
 	}
 	first := c.Operands[0]
-	if first.Op != api.Operand_PATH {
+	subject := first
+	if first.Op == api.Operand_OR_ELSE && e.hasFormat6() { // AbsentAsNull puts that round the path, for some operators.
+		subject = first.Operands[0]
+	}
+	if subject.Op != api.Operand_PATH {
 		return e.test(c, e.valueOrNil(first))
 	}
-	values := e.values(make([]record.Value, 0, 2), first.Path)
-	if len(values) == 0 {
+	values := e.values(make([]record.Value, 0, 2), subject.Path)
+	switch {
+	case len(values) == 0 && subject == first:
 		return e.test(c, nil)
+	case len(values) == 0:
+		return e.test(c, e.valueOrNil(first.Operands[1]))
 	}
 	return !slices.ContainsFunc(values, func(v record.Value) bool { return !e.test(c, v) })
 }
 
 // holdsShort compares every value at a dotted path with a plain one. An absent field counts as null.
 func (e *Evaluator) holdsShort(c *api.Condition) bool {
-	values, passed := AppendValues(make([]record.Value, 0, 2), e.doc, c.Field)
-	// A field that is really called "a[0]" comes first, as in data format 3. Otherwise that is an item of a list.
-	if e.spend(passed) && len(values) == 0 && !version.Behind(e.Format) && strings.Contains(c.Field, "[") && e.spend(parseSteps*len(c.Field)) {
-		values = e.values(values, ParsePath(c.Field))
-	}
+	values := e.shortValues(make([]record.Value, 0, 2), c.Field)
 	if len(values) == 0 {
 		values = append(values, null)
 	}
@@ -75,6 +78,23 @@ func (e *Evaluator) holdsShort(c *api.Condition) bool {
 		other = null
 	}
 	return !slices.ContainsFunc(values, func(v record.Value) bool { return !e.compare(c.Op, v, other) })
+}
+
+// shortValues appends what the record has at the field of a short comparison, which ParsePath reads as it does any other.
+// Before data format 6, a field that is really called "a[0]" came first, and at format 3 there was no other reading.
+func (e *Evaluator) shortValues(dst []record.Value, field string) []record.Value {
+	if !strings.Contains(field, "[") || version.Behind(e.Format) {
+		return e.dottedValues(dst, field)
+	}
+	if !e.hasFormat6() {
+		if named := e.dottedValues(dst, field); len(named) > len(dst) {
+			return named
+		}
+	}
+	if !e.spend(parseSteps * len(field)) {
+		return dst
+	}
+	return e.values(dst, ParsePath(field))
 }
 
 // parseSteps is the work of parsing one byte of a path.

@@ -16,8 +16,8 @@ import (
 // record that an index on that path overlooks. The price is that one record can
 // have two values at one path, which whoever needs a single value must refuse.
 //
-// A dotted path does not enter a list. It stops there and has the whole list as its value,
-// so that an index refuses the record instead of leaving it out.
+// A list has no fields, so to a condition or an operand a dotted path that meets one on its way is absent.
+// To an index it has the whole list as its value, so that the index refuses the record instead of leaving it out.
 
 // Below returns what is left of a dotted path once it has entered the named field.
 func Below(path string, name []byte) (rest string, ok bool) {
@@ -27,21 +27,31 @@ func Below(path string, name []byte) (rest string, ok bool) {
 	return path[len(name)+1:], true
 }
 
-// AppendValues appends every value that a document has at a dotted path. It also returns how many fields it passed.
+// AppendValues appends every value that an index finds at a dotted path. It also returns how many fields it passed.
 func AppendValues(dst []record.Value, doc record.Doc, path string) (_ []record.Value, passed int) {
+	return appendValues(dst, doc, path, true)
+}
+
+func appendValues(dst []record.Value, doc record.Doc, path string, listsOnTheWay bool) (_ []record.Value, passed int) {
 	for name, v := range doc.All() {
 		passed++
 		rest, enters := Below(path, name)
 		switch {
-		case path == string(name), enters && v.Kind() == record.KindList:
+		case path == string(name), enters && listsOnTheWay && v.Kind() == record.KindList:
 			dst = append(dst, v)
 		case enters && v.Kind() == record.KindMap:
 			var inside int
-			dst, inside = AppendValues(dst, v.Raw(), rest)
+			dst, inside = appendValues(dst, v.Raw(), rest, listsOnTheWay)
 			passed += inside
 		}
 	}
 	return dst, passed
+}
+
+func (e *Evaluator) dottedValues(dst []record.Value, path string) []record.Value {
+	dst, passed := appendValues(dst, e.doc, path, !e.hasFormat6())
+	e.spend(passed)
+	return dst
 }
 
 // values appends what the record has at a path.
@@ -53,9 +63,7 @@ func (e *Evaluator) values(dst []record.Value, p *api.Path) []record.Value {
 	if p.Dotted == "" {
 		dst, steps = append(dst, e.field(e.doc, steps[0].Name)), steps[1:]
 	} else {
-		var passed int
-		dst, passed = AppendValues(dst, e.doc, p.Dotted)
-		e.spend(passed)
+		dst = e.dottedValues(dst, p.Dotted)
 	}
 	found := dst[:start]
 	for _, v := range dst[start:] {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -72,16 +73,16 @@ func TestANameToSetIsAPathOnlyIfItEntersAMapThatExists(t *testing.T) {
 		{`{"a.b":0,"a":{"b":0}}`, `{"a.b":1}`, `{"a.b":1,"a":{"b":0}}`},
 		{`{"a":{"l":[0]}}`, `{"a.b.c":1,"a.l[0]":2,"x.y":3}`, `{"a":{"l":[2],"b":{"c":1}},"x.y":3}`},
 	} {
-		got, err := new(Evaluator).Update(doc(c.old), &api.WriteRequest{Fields: doc(c.set)})
+		got, err := (&Evaluator{Format: version.Format5}).Update(doc(c.old), &api.WriteRequest{Fields: doc(c.set)})
 		if got.String() != c.want {
 			t.Errorf("setting %s made %s of %s (%v), and not %s", c.set, got, c.old, err, c.want)
 		}
 	}
 }
 
-func TestAComparisonTakesANameWithBracketsAsItIsIfTheRecordHasIt(t *testing.T) {
+func TestAComparisonTakesANameWithBracketsAsItIsBeforeFormat6(t *testing.T) {
 	for stored, want := range map[string]bool{`{"a[0]":1}`: true, `{"a":[1]}`: true, `{"a[0]":2,"a":[1]}`: false} {
-		if got, err := new(Evaluator).Holds(Compare(api.Condition_EQ, at("a[0]"), value(`1`)), doc(stored)); got != want {
+		if got, err := (&Evaluator{Format: version.Format5}).Holds(Compare(api.Condition_EQ, at("a[0]"), value(`1`)), doc(stored)); got != want {
 			t.Errorf("a[0] = 1 is %t of %s (%v)", got, stored, err)
 		}
 	}

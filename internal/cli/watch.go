@@ -33,8 +33,8 @@ feed: see "ledgerline table changes". With --cursor-file, a later run goes on wh
 stopped. After a crash or an interruption it may print the last page of changes again.
 
 The cursor passes a change once a file has it on disk, or the command of --exec has succeeded
-with it. A pipe does not tell what its readers have dealt with, so after an interruption the
-last MiB of its output is printed again.`,
+with it in every stage. A pipe does not tell what its reader has dealt with, so --cursor-file
+refuses one: give the reader to --exec instead.`,
 		Example: `  ledgerline watch orders
   ledgerline watch orders --start snapshot --cursor-file orders.cursor --consumer search --json
   ledgerline watch orders --cursor-file orders.cursor --json --exec 'jq -c .record | ./load'`,
@@ -56,21 +56,11 @@ last MiB of its output is printed again.`,
 		if req.Cursor, err = readCursor(*cursorFile); err != nil {
 			return err
 		}
-		place := watchPlace{*cursorFile, r.json}
-		var out delivery.Outlet = delivery.Plain{Writer: r.out}
-		if *command != "" {
-			out = delivery.Command{Line: *command, Stdout: r.out, Stderr: r.notes}
-		} else if *cursorFile != "" {
-			if out, err = delivery.To(r.out, place); err != nil {
-				return err
-			}
+		out, err := r.watchOutlet(ctx, *command, *cursorFile)
+		if err != nil {
+			return err
 		}
-		if *cursorFile != "" {
-			if out, err = delivery.Resume(out, place); err != nil {
-				return err
-			}
-		}
-		deliver := func() error { return r.deliverChanges(ctx, r.Watch(ctx, req), out, place, *once) }
+		deliver := func() error { return r.deliverChanges(ctx, r.Watch(ctx, req), out, *cursorFile, *once) }
 		if *command == "" {
 			err = unlessBlocked(ctx, deliver)
 		} else { // A command may finish its page.
@@ -86,9 +76,28 @@ last MiB of its output is printed again.`,
 	})
 }
 
+// watchOutlet returns an outlet that confirms its pages, if a cursor is to pass them.
+func (r *remote) watchOutlet(ctx context.Context, command, cursorFile string) (delivery.Outlet, error) {
+	// The release of data format 5 let its cursor pass lines that were still in a pipe, and kept them in this file.
+	if _, err := os.Stat(cursorFile + ".last"); err == nil && cursorFile != "" {
+		return nil, fmt.Errorf("%s.last has changes that an earlier release may not have delivered: give them to their reader, and remove that file", cursorFile)
+	}
+	switch {
+	case command != "":
+		return delivery.ToCommand(ctx, command, r.out, r.notes)
+	case cursorFile == "":
+		return delivery.Plain{Writer: r.out}, nil
+	}
+	out, err := delivery.To(r.out)
+	if errors.Is(err, delivery.ErrPipe) {
+		return nil, fmt.Errorf("--cursor-file could skip changes, since %w: use --exec 'READER' in place of | READER, or append to a file", err)
+	}
+	return out, err
+}
+
 // deliverChanges ends without an error only with once, and after a page that has no more.
 func (p printer) deliverChanges(
-	ctx context.Context, pages iter.Seq2[*api.ChangesReply, error], out delivery.Outlet, place watchPlace, once bool,
+	ctx context.Context, pages iter.Seq2[*api.ChangesReply, error], out delivery.Outlet, cursorFile string, once bool,
 ) error {
 	for page, err := range pages {
 		if err != nil {
@@ -98,19 +107,16 @@ func (p printer) deliverChanges(
 		if err != nil {
 			return err
 		}
-		if err := out.Deliver(ctx, lines, func() error { return place.advance(page.Cursor) }); err != nil {
-			return err
-		}
-		if once && !page.More {
-			break
-		}
-		if !page.More {
-			if err := out.CaughtUp(); err != nil {
+		if len(lines) > 0 {
+			if err := out.Deliver(ctx, lines); err != nil {
 				return err
 			}
 		}
+		if err := saveCursor(cursorFile, page.Cursor); err != nil || once && !page.More {
+			return err
+		}
 	}
-	return out.Finish(ctx)
+	return nil
 }
 
 func saveCursor(path, cursor string) error {

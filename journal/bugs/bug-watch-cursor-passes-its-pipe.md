@@ -64,3 +64,12 @@ the pace, or lose what a dying pipeline held. And runs that never catch up must 
 A trial dropped the kept lines if the reader outlived the signal by 0.3 s. Runs of three seconds then got through 20,000
 changes in six runs, where they need eleven. But a supervisor that stopped `watch` first, and then the rest of its pipeline, lost
 50 changes, where it had lost none. The trial was dropped.
+
+## In the end, pipes are refused
+
+The guesses kept losing lines. A loader that read to the end and then failed got 0 of 50 changes, and one that gathered 36 MB got
+104 of 300. No writer can tell those readers from ones that succeed, so `--cursor-file` now refuses a pipe or a socket, and the kept
+lines, the polling and their three expected failures are gone. A `FILE.last` of the release before stops `watch` until its lines are dealt with.
+
+`--exec` had a hole of its own: `sh -c 'a | b'` reports only `b`, and a loader got 10 of 50 changes. It now runs with `pipefail`,
+and with `errexit` for `a; b`. The cost is that a `grep` without a match stops the run, loudly.

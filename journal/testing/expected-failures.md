@@ -17,7 +17,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A snapshot of a machine's memory | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
 | Damage to a log's end and to `log.end` | `TestDamageToTheLastFrameAndToTheEndFileIsReported`* | The loss in a whole cluster. The test has one log. |
 | `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
-| The readers of `watch`'s pipe die | `TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded`, `TestALineIsNotLostWithALaterStageOfAPipeline` | |
 
 ## Wrong answers
 
@@ -79,7 +78,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
 | Builds and resharding fail requests | `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` | |
 | A node with slow reads leads on | `TestANodeWhoseReadsTakeASecondStopsLeading` | |
-| `watch` advances at half the pace | `TestAShortRunAdvancesByWhatItsReaderHasDealtWith`* | |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |

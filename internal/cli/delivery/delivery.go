@@ -1,37 +1,29 @@
-// Package delivery gives pages of lines to whoever reads a command's output, and tells when each is safe with them.
+// Package delivery gives pages of lines to whoever takes a command's output, and returns once each is confirmed.
 // Only then may a cursor that passes the page be saved.
 //
-//   - A file has a page once that has been synced.
-//   - A command that is run for the page has it once it has succeeded.
-//   - The reader of a pipe or a socket says nothing, and may read far ahead of its work, or only hand lines on. So a page
-//     is safe once it has been read, and the last lines of the output are kept for the next run.
-//
-// Those lines are dropped when a run comes to its end. A reader reads again only when it has run out of whole lines. So a
-// page's last line is held back until all else has been read, and to read that shows that the reader has dealt with
-// every line but the last. That one is taken for safe if the reader stays for a while.
+// A file confirms a page by a sync, and a command by its success. The reader of a pipe or a socket confirms nothing:
+// it may read far ahead of its work, or fail after the writer has ended.
 package delivery
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"os"
-	"time"
 )
 
 // Outlet is where pages go.
 type Outlet interface {
-	// Deliver passes on a page, which is empty or ends with a newline. It calls safe once this page and all before it
-	// are safe.
-	Deliver(ctx context.Context, page []byte, safe func() error) error
-	// CaughtUp is called after a page that has left no more to be delivered for now.
-	CaughtUp() error
-	// Finish is called after the last page, unless the work has failed or been interrupted.
-	Finish(ctx context.Context) error
+	// Deliver passes on a page, which is one or more whole lines.
+	Deliver(ctx context.Context, page []byte) error
 }
 
-// To returns the outlet that suits a writer. Only that of a pipe uses the memo.
-func To(w io.Writer, memo Memo) (Outlet, error) {
+// ErrPipe is the error of To for a pipe or a socket.
+var ErrPipe = errors.New("a pipe or socket does not tell what its reader has dealt with")
+
+// To returns an outlet that confirms what it writes.
+func To(w io.Writer) (Outlet, error) {
 	file, isFile := w.(*os.File)
 	if !isFile {
 		return Plain{w}, nil
@@ -42,31 +34,16 @@ func To(w io.Writer, memo Memo) (Outlet, error) {
 	case info.Mode().IsRegular():
 		return synced{file}, endLastLine(file, info.Size())
 	case info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
-		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, name: nameOf(info), stay: time.Second, tail: tail{memo: memo}}
-		if _, err := p.unread(); err != nil {
-			return nil, err
-		}
-		return p, p.endLastLine()
+		return nil, ErrPipe
 	}
 	return Plain{w}, nil
 }
 
-// Plain takes a page for safe once it is written, as it is at a terminal.
+// Plain only writes, which is enough for a terminal.
 type Plain struct{ io.Writer }
 
 // Deliver implements Outlet.
-func (p Plain) Deliver(_ context.Context, page []byte, safe func() error) error {
-	if err := writeLines(p, page); err != nil {
-		return err
-	}
-	return safe()
-}
-
-// CaughtUp implements Outlet.
-func (Plain) CaughtUp() error { return nil }
-
-// Finish implements Outlet.
-func (Plain) Finish(context.Context) error { return nil }
+func (p Plain) Deliver(_ context.Context, page []byte) error { return writeLines(p, page) }
 
 // writeLines writes whole lines in pieces that a pipe takes at once or not at all. So a run that ends while it waits for
 // room leaves no line in part, unless that is longer than a piece.
@@ -89,8 +66,6 @@ func firstLines(text []byte, size int) []byte {
 	return text[:end+1]
 }
 
-func lastLine(lines []byte) []byte { return lines[bytes.LastIndexByte(lines[:len(lines)-1], '\n')+1:] }
-
 type syncer interface {
 	io.Writer
 	Sync() error
@@ -98,20 +73,12 @@ type syncer interface {
 
 type synced struct{ file syncer }
 
-func (s synced) Deliver(ctx context.Context, page []byte, safe func() error) error {
-	if len(page) == 0 {
-		return safe()
+func (s synced) Deliver(_ context.Context, page []byte) error {
+	if _, err := s.file.Write(page); err != nil {
+		return err
 	}
-	return Plain{s.file}.Deliver(ctx, page, func() error {
-		if err := s.file.Sync(); err != nil {
-			return err
-		}
-		return safe()
-	})
+	return s.file.Sync()
 }
-
-func (synced) CaughtUp() error              { return nil }
-func (synced) Finish(context.Context) error { return nil }
 
 // endLastLine keeps a line that a crash has cut short from spoiling the next one. A file that may not be read stays as it is.
 func endLastLine(file *os.File, size int64) error {

@@ -20,7 +20,7 @@ later. Outside Linux that pairing is refused.
 The wait of a second still lost a line whenever the feed fell quiet and the reader died over that line later. The cursor cannot
 just stay behind the line, since it would expire on a quiet feed. So the line is now saved beside the cursor before that passes
 it, removed when the reader comes back for more, and otherwise printed first by the next run.
-`TestLinesThatMayNotHaveBeenDealtWithAreDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
+the former test "lines that may not have been dealt with are delivered again" shows it. The cost is one repeated change after an interruption, and two
 more syncs for each quiet time. [Two cases are left](left-in-queries-and-feeds.md).
 
 ## Longer pipelines
@@ -32,7 +32,7 @@ is kept, by appending each page before its cursor is saved. The kept lines also 
 To refuse `--cursor-file` on a pipe would close the rest. But every program that captures the command's output reads from a pipe,
 and a service's output is a socket, so that would stop programs that lose nothing.
 
-`TestNoLineThatAReaderHasYetToDealWithIsLost` replaces the first test, and fails on the code before. The cost is a sync for each
+the former test "no line that a reader has yet to deal with is lost" replaces the first test, and fails on the code before. The cost is a sync for each
 page, and up to a MiB of repeated changes after each interruption.
 
 ## Three faults of the kept lines
@@ -41,16 +41,16 @@ The test of the operator's tools found these.
 
 | Fault | Fix | Test |
 |---|---|---|
-| Runs that took under a MiB each repeated the same lines for good. | Kept lines are dropped as they are repeated, but for the last, so such runs advance at about half their pace. A longer pipeline that dies twice with one line so loses it. A cursor that lagged by a MiB would have stalled likewise. | `TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll`, which failed without it |
-| They were repeated behind a cursor that somebody else had moved, or in another form. | `FILE.last-of` names their cursors and their form, at two more syncs a page. | `TestKeptLinesCountOnlyWithTheirCursorAndForm`, which is of a new type, and was not run on the old code |
-| An interrupted run kept its last newline back, and the next went on in that line. | The line is ended, and lines are written in pieces that a pipe takes whole. One of over 4 KiB can still be cut in a full pipe, and comes again. | `TestAnInterruptedRunEndsItsLine`, which failed without it |
+| Runs that took under a MiB each repeated the same lines for good. | Kept lines are dropped as they are repeated, but for the last, so such runs advance at about half their pace. A longer pipeline that dies twice with one line so loses it. A cursor that lagged by a MiB would have stalled likewise. | the former test "runs that are too short for the kept lines get through them all", which failed without it |
+| They were repeated behind a cursor that somebody else had moved, or in another form. | `FILE.last-of` names their cursors and their form, at two more syncs a page. | the former test "kept lines count only with their cursor and form", which is of a new type, and was not run on the old code |
+| An interrupted run kept its last newline back, and the next went on in that line. | The line is ended, and lines are written in pieces that a pipe takes whole. One of over 4 KiB can still be cut in a full pipe, and comes again. | the former test "an interrupted run ends its line", which failed without it |
 
 ## Killed runs, and readers that die twice
 
 | Fault | Fix | Test |
 |---|---|---|
-| A killed run left its line unended, and the next went on in it. | The whole last line is held back, which shows as much as its newline did. Lines are written only into an empty pipe, which is enlarged for a long one. For a line that no pipe holds, `FILE.unended` has the next run into the same pipe begin with a newline. | `TestAPipeNeverHasALineInPart` and `TestALineThatNoPipeHoldsIsEndedByTheNextRun`, which replace an expected failure |
-| A longer pipeline that died twice lost the repeated lines. | A run that catches up drops none of them. One that is behind drops only those in the first half of its output. | `TestRunsThatCatchUpKeepTheLinesThatTheyRepeat` |
+| A killed run left its line unended, and the next went on in it. | The whole last line is held back, which shows as much as its newline did. Lines are written only into an empty pipe, which is enlarged for a long one. For a line that no pipe holds, `FILE.unended` has the next run into the same pipe begin with a newline. | the former test "a pipe never has a line in part" and the former test "a line that no pipe holds is ended by the next run", which replace an expected failure |
+| A longer pipeline that died twice lost the repeated lines. | A run that catches up drops none of them. One that is behind drops only those in the first half of its output. | the former test "runs that catch up keep the lines that they repeat" |
 
 So every interrupted run of a quiet feed now repeats the last MiB, and not only the first. Runs that are too short for the kept
 lines take twice as many to get through them.

@@ -156,7 +156,7 @@ The rest of it belongs to an open bug.
   keeps advancing and gaining on its parent, and ends between those two times. One that is stuck fails sooner than before.
 - **`TestAGiveUpForgetsNoSplitThatANodeKnowsOf` has its 4 s again, but repeats the give-up** once the node has logged a stall during its watch.
   The product documents that repeat. Only a run with such a stall could hide another need for one.
-- **`TestRunsThatAreTooShortForTheKeptLinesGetThroughThemAll` allows seven runs for four,** since `watch` keeps repeated lines longer. It demands the same lines.
+- **the former test "runs that are too short for the kept lines get through them all" allows seven runs for four,** since `watch` keeps repeated lines longer. It demands the same lines.
 - **`TestSignUpsGoOnBesideAParentThatStallsAtItsCutover` takes its snapshots later,** after it had failed. The earlier ones also took fences back, for which
   a rebuild is right. It now demands that the first sign-up succeeds, but no longer plays that rebuild.
 - **`TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails` has lost its failovers, and the test across a rebuild is gone.** A first fix refused every walk

@@ -71,7 +71,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type CatalogRequest struct {
@@ -138,6 +138,59 @@ func (x *CatalogRequest) GetEra() uint64 {
 	return 0
 }
 
+type LimitAPIKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in APIKey.
+	Rate          uint32 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitAPIKey) Reset() {
+	*x = LimitAPIKey{}
+	mi := &file_api_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitAPIKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitAPIKey) ProtoMessage() {}
+
+func (x *LimitAPIKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitAPIKey.ProtoReflect.Descriptor instead.
+func (*LimitAPIKey) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LimitAPIKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LimitAPIKey) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 type AlterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -159,6 +212,7 @@ type AlterRequest struct {
 	//	*AlterRequest_FinishRestore
 	//	*AlterRequest_CreateApiKey
 	//	*AlterRequest_RevokeApiKey
+	//	*AlterRequest_LimitApiKey
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
 	// Random, and the same for every try of one change, so that a late try
 	// cannot undo a later change. The node draws one if it is 0.
@@ -182,7 +236,7 @@ type AlterRequest struct {
 
 func (x *AlterRequest) Reset() {
 	*x = AlterRequest{}
-	mi := &file_api_admin_proto_msgTypes[1]
+	mi := &file_api_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +248,7 @@ func (x *AlterRequest) String() string {
 func (*AlterRequest) ProtoMessage() {}
 
 func (x *AlterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[1]
+	mi := &file_api_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +261,7 @@ func (x *AlterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterRequest.ProtoReflect.Descriptor instead.
 func (*AlterRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AlterRequest) GetChange() isAlterRequest_Change {
@@ -370,6 +424,15 @@ func (x *AlterRequest) GetRevokeApiKey() string {
 	return ""
 }
 
+func (x *AlterRequest) GetLimitApiKey() *LimitAPIKey {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_LimitApiKey); ok {
+			return x.LimitApiKey
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -495,6 +558,11 @@ type AlterRequest_RevokeApiKey struct {
 	RevokeApiKey string `protobuf:"bytes,12,opt,name=revoke_api_key,json=revokeApiKey,proto3,oneof"`
 }
 
+type AlterRequest_LimitApiKey struct {
+	// Gives the nodes a few seconds to hear of it.
+	LimitApiKey *LimitAPIKey `protobuf:"bytes,13,opt,name=limit_api_key,json=limitApiKey,proto3,oneof"`
+}
+
 func (*AlterRequest_CreateTable) isAlterRequest_Change() {}
 
 func (*AlterRequest_DropTable) isAlterRequest_Change() {}
@@ -529,6 +597,8 @@ func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
 
+func (*AlterRequest_LimitApiKey) isAlterRequest_Change() {}
+
 type CreateTable struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -560,7 +630,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +642,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +655,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateTable) GetName() string {
@@ -690,7 +760,7 @@ type SetLabels struct {
 
 func (x *SetLabels) Reset() {
 	*x = SetLabels{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +772,7 @@ func (x *SetLabels) String() string {
 func (*SetLabels) ProtoMessage() {}
 
 func (x *SetLabels) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +785,7 @@ func (x *SetLabels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLabels.ProtoReflect.Descriptor instead.
 func (*SetLabels) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetLabels) GetTable() string {
@@ -756,7 +826,7 @@ type SetChanges struct {
 
 func (x *SetChanges) Reset() {
 	*x = SetChanges{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +838,7 @@ func (x *SetChanges) String() string {
 func (*SetChanges) ProtoMessage() {}
 
 func (x *SetChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +851,7 @@ func (x *SetChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChanges.ProtoReflect.Descriptor instead.
 func (*SetChanges) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetChanges) GetTable() string {
@@ -838,7 +908,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +920,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +933,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FinishRestore) GetTable() string {
@@ -927,7 +997,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1009,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1022,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetReplicas) GetTable() string {
@@ -980,7 +1050,7 @@ type SetExpiry struct {
 
 func (x *SetExpiry) Reset() {
 	*x = SetExpiry{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1062,7 @@ func (x *SetExpiry) String() string {
 func (*SetExpiry) ProtoMessage() {}
 
 func (x *SetExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1075,7 @@ func (x *SetExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiry.ProtoReflect.Descriptor instead.
 func (*SetExpiry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetExpiry) GetTable() string {
@@ -1035,7 +1105,7 @@ type Reshard struct {
 
 func (x *Reshard) Reset() {
 	*x = Reshard{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1117,7 @@ func (x *Reshard) String() string {
 func (*Reshard) ProtoMessage() {}
 
 func (x *Reshard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1130,7 @@ func (x *Reshard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshard.ProtoReflect.Descriptor instead.
 func (*Reshard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reshard) GetTable() string {
@@ -1099,7 +1169,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1181,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1194,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateIndex) GetName() *IndexName {
@@ -1172,7 +1242,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1254,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1267,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexName) GetTable() string {
@@ -1226,7 +1296,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1308,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1321,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -1285,7 +1355,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1367,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1380,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -1343,7 +1413,7 @@ type IndexStatusReply struct {
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1425,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1438,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -1466,7 +1536,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1548,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1561,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -1552,7 +1622,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1634,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1647,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -1632,7 +1702,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1714,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1727,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -1722,7 +1792,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1804,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1817,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -1793,7 +1863,7 @@ type NewSecretRequest struct {
 
 func (x *NewSecretRequest) Reset() {
 	*x = NewSecretRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1875,7 @@ func (x *NewSecretRequest) String() string {
 func (*NewSecretRequest) ProtoMessage() {}
 
 func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1888,7 @@ func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretRequest.ProtoReflect.Descriptor instead.
 func (*NewSecretRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type NewSecretReply struct {
@@ -1833,7 +1903,7 @@ type NewSecretReply struct {
 
 func (x *NewSecretReply) Reset() {
 	*x = NewSecretReply{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1915,7 @@ func (x *NewSecretReply) String() string {
 func (*NewSecretReply) ProtoMessage() {}
 
 func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1928,7 @@ func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretReply.ProtoReflect.Descriptor instead.
 func (*NewSecretReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NewSecretReply) GetSecret() string {
@@ -1886,7 +1956,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1968,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1981,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -1942,7 +2012,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2024,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2037,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -2003,7 +2073,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2085,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2098,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -2068,7 +2138,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2150,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2163,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -2167,7 +2237,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2249,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2262,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusReply struct {
@@ -2216,7 +2286,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2298,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2311,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -2329,7 +2399,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2411,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2424,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2451,7 +2521,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2533,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2546,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -2520,7 +2590,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2602,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2615,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -2575,7 +2645,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2657,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2670,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -2636,7 +2706,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2718,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2731,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -2706,7 +2776,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2788,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2801,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -2800,7 +2870,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2882,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2895,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -2850,7 +2920,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2932,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2945,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Risk) GetTable() string {
@@ -2918,7 +2988,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3000,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3013,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -2971,11 +3041,14 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\"N\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"N\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"\x94\t\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
+	"\vLimitAPIKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd6\t\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3000,7 +3073,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"setChanges\x12E\n" +
 	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12=\n" +
 	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
-	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12\x1d\n" +
+	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12@\n" +
+	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12\x1d\n" +
@@ -3215,7 +3289,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\xce\x06\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\x89\a\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -3228,7 +3302,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05Trail\x12\x1b.ledgerline.v1.TrailRequest\x1a\x19.ledgerline.v1.TrailReply\x12D\n" +
 	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12K\n" +
 	"\tNewSecret\x12\x1f.ledgerline.v1.NewSecretRequest\x1a\x1d.ledgerline.v1.NewSecretReply\x12?\n" +
-	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x129\n" +
+	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x17.ledgerline.v1.TopReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -3243,139 +3318,145 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
-	(*AlterRequest)(nil),         // 2: ledgerline.v1.AlterRequest
-	(*CreateTable)(nil),          // 3: ledgerline.v1.CreateTable
-	(*SetLabels)(nil),            // 4: ledgerline.v1.SetLabels
-	(*SetChanges)(nil),           // 5: ledgerline.v1.SetChanges
-	(*FinishRestore)(nil),        // 6: ledgerline.v1.FinishRestore
-	(*SetReplicas)(nil),          // 7: ledgerline.v1.SetReplicas
-	(*SetExpiry)(nil),            // 8: ledgerline.v1.SetExpiry
-	(*Reshard)(nil),              // 9: ledgerline.v1.Reshard
-	(*CreateIndex)(nil),          // 10: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),            // 11: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 12: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 13: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 14: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 15: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 16: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 17: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 18: ledgerline.v1.RevocationLists
-	(*NewSecretRequest)(nil),     // 19: ledgerline.v1.NewSecretRequest
-	(*NewSecretReply)(nil),       // 20: ledgerline.v1.NewSecretReply
-	(*RevokeReply)(nil),          // 21: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 22: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 23: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 24: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 25: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 26: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 27: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 28: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 29: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 30: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 31: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 32: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 33: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 34: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 35: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 36: ledgerline.v1.APIKey
-	(*FieldType)(nil),            // 37: ledgerline.v1.FieldType
-	(*Label)(nil),                // 38: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 39: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 40: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 41: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 42: ledgerline.v1.Index
-	(*Spread)(nil),               // 43: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 44: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 45: ledgerline.v1.Progress
-	(*Node)(nil),                 // 46: ledgerline.v1.Node
-	(*Disk)(nil),                 // 47: ledgerline.v1.Disk
-	(*Shard)(nil),                // 48: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 49: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 50: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 51: ledgerline.v1.TrailRequest
-	(*Delta)(nil),                // 52: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 53: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 54: ledgerline.v1.TrailReply
+	(*LimitAPIKey)(nil),          // 2: ledgerline.v1.LimitAPIKey
+	(*AlterRequest)(nil),         // 3: ledgerline.v1.AlterRequest
+	(*CreateTable)(nil),          // 4: ledgerline.v1.CreateTable
+	(*SetLabels)(nil),            // 5: ledgerline.v1.SetLabels
+	(*SetChanges)(nil),           // 6: ledgerline.v1.SetChanges
+	(*FinishRestore)(nil),        // 7: ledgerline.v1.FinishRestore
+	(*SetReplicas)(nil),          // 8: ledgerline.v1.SetReplicas
+	(*SetExpiry)(nil),            // 9: ledgerline.v1.SetExpiry
+	(*Reshard)(nil),              // 10: ledgerline.v1.Reshard
+	(*CreateIndex)(nil),          // 11: ledgerline.v1.CreateIndex
+	(*IndexName)(nil),            // 12: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 13: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 14: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 15: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 16: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 17: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 18: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 19: ledgerline.v1.RevocationLists
+	(*NewSecretRequest)(nil),     // 20: ledgerline.v1.NewSecretRequest
+	(*NewSecretReply)(nil),       // 21: ledgerline.v1.NewSecretReply
+	(*RevokeReply)(nil),          // 22: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 23: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 24: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 25: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 26: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 27: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 28: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 29: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 30: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 31: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 32: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 33: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 34: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 35: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 36: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 37: ledgerline.v1.APIKey
+	(*FieldType)(nil),            // 38: ledgerline.v1.FieldType
+	(*Label)(nil),                // 39: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 40: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 41: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 42: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 43: ledgerline.v1.Index
+	(*Spread)(nil),               // 44: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 45: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 46: ledgerline.v1.Progress
+	(*Node)(nil),                 // 47: ledgerline.v1.Node
+	(*Disk)(nil),                 // 48: ledgerline.v1.Disk
+	(*Shard)(nil),                // 49: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 50: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 51: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 52: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 53: ledgerline.v1.TopRequest
+	(*Delta)(nil),                // 54: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 55: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 56: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 57: ledgerline.v1.TopReply
 }
 var file_api_admin_proto_depIdxs = []int32{
-	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
-	10, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	11, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	11, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	11, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	12, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	7,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	9,  // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
-	8,  // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
-	4,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
-	5,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
-	6,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
-	36, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	37, // 13: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	38, // 14: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
-	10, // 15: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	39, // 16: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	40, // 17: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	38, // 18: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	39, // 19: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	39, // 20: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	11, // 21: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	41, // 22: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	11, // 23: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	42, // 24: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	43, // 25: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	44, // 26: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	17, // 27: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	44, // 28: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 29: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	24, // 30: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	27, // 31: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	32, // 32: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	14, // 33: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	45, // 34: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	46, // 35: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	47, // 36: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	30, // 37: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	29, // 38: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	28, // 39: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	31, // 40: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	31, // 41: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	48, // 42: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	49, // 43: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	34, // 44: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 45: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 46: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	11, // 47: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	45, // 48: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	15, // 49: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	50, // 50: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	25, // 51: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	33, // 52: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	51, // 53: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	18, // 54: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	19, // 55: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	22, // 56: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	52, // 57: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	13, // 58: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	14, // 59: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	45, // 60: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	16, // 61: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	53, // 62: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	26, // 63: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	35, // 64: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	54, // 65: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	21, // 66: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	20, // 67: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	23, // 68: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	57, // [57:69] is the sub-list for method output_type
-	45, // [45:57] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	4,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
+	11, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
+	12, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	12, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	12, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	13, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	8,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
+	10, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
+	9,  // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
+	5,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
+	6,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
+	7,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
+	37, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	2,  // 13: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
+	38, // 14: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	39, // 15: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	11, // 16: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	40, // 17: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	41, // 18: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	39, // 19: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	40, // 20: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	40, // 21: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	12, // 22: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	42, // 23: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	12, // 24: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	43, // 25: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	44, // 26: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	45, // 27: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	18, // 28: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	45, // 29: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 30: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	25, // 31: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	28, // 32: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	33, // 33: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	15, // 34: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	46, // 35: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	47, // 36: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	48, // 37: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	31, // 38: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	30, // 39: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	29, // 40: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	32, // 41: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	32, // 42: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	49, // 43: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	50, // 44: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	35, // 45: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 46: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 47: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	12, // 48: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	46, // 49: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	16, // 50: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	51, // 51: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	26, // 52: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	34, // 53: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	52, // 54: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	19, // 55: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	20, // 56: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	23, // 57: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	53, // 58: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	54, // 59: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	14, // 60: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	15, // 61: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	46, // 62: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	17, // 63: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	55, // 64: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	27, // 65: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	36, // 66: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	56, // 67: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	22, // 68: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	21, // 69: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	24, // 70: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	57, // 71: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	59, // [59:72] is the sub-list for method output_type
+	46, // [46:59] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3388,8 +3469,9 @@ func file_api_admin_proto_init() {
 	file_api_consistency_proto_init()
 	file_api_data_proto_init()
 	file_api_ids_proto_init()
+	file_api_top_proto_init()
 	file_api_trail_proto_init()
-	file_api_admin_proto_msgTypes[1].OneofWrappers = []any{
+	file_api_admin_proto_msgTypes[2].OneofWrappers = []any{
 		(*AlterRequest_CreateTable)(nil),
 		(*AlterRequest_DropTable)(nil),
 		(*AlterRequest_CreateIndex)(nil),
@@ -3407,16 +3489,17 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_FinishRestore)(nil),
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
+		(*AlterRequest_LimitApiKey)(nil),
 	}
-	file_api_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Admin_Revoke_FullMethodName        = "/ledgerline.v1.Admin/Revoke"
 	Admin_NewSecret_FullMethodName     = "/ledgerline.v1.Admin/NewSecret"
 	Admin_Audit_FullMethodName         = "/ledgerline.v1.Admin/Audit"
+	Admin_Top_FullMethodName           = "/ledgerline.v1.Admin/Top"
 )
 
 // AdminClient is the client API for Admin service.
@@ -64,6 +65,8 @@ type AdminClient interface {
 	NewSecret(ctx context.Context, in *NewSecretRequest, opts ...grpc.CallOption) (*NewSecretReply, error)
 	// Audit reads the audit logs of all reachable nodes.
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReply, error)
+	// Top ranks the callers, keys or values of all reachable nodes by the time that they take. It works while the catalog is down.
+	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error)
 }
 
 type adminClient struct {
@@ -194,6 +197,16 @@ func (c *adminClient) Audit(ctx context.Context, in *AuditRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TopReply)
+	err := c.cc.Invoke(ctx, Admin_Top_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -225,6 +238,8 @@ type AdminServer interface {
 	NewSecret(context.Context, *NewSecretRequest) (*NewSecretReply, error)
 	// Audit reads the audit logs of all reachable nodes.
 	Audit(context.Context, *AuditRequest) (*AuditReply, error)
+	// Top ranks the callers, keys or values of all reachable nodes by the time that they take. It works while the catalog is down.
+	Top(context.Context, *TopRequest) (*TopReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -270,6 +285,9 @@ func (UnimplementedAdminServer) NewSecret(context.Context, *NewSecretRequest) (*
 }
 func (UnimplementedAdminServer) Audit(context.Context, *AuditRequest) (*AuditReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedAdminServer) Top(context.Context, *TopRequest) (*TopReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -508,6 +526,24 @@ func _Admin_Audit_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Top(ctx, req.(*TopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -562,6 +598,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Audit",
 			Handler:    _Admin_Audit_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _Admin_Top_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -150,6 +150,7 @@ func (m *APIKey) CloneVT() *APIKey {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.Expires = m.Expires
+	r.Rate = m.Rate
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1162,6 +1163,9 @@ func (this *APIKey) EqualVT(that *APIKey) bool {
 		return false
 	}
 	if string(this.Seed) != string(that.Seed) {
+		return false
+	}
+	if this.Rate != that.Rate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2738,6 +2742,13 @@ func (m *APIKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rate))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Seed) > 0 {
 		i -= len(m.Seed)
@@ -5072,6 +5083,9 @@ func (m *APIKey) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Rate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rate))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6966,6 +6980,25 @@ func (m *APIKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Seed = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rate", wireType)
+			}
+			m.Rate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -229,6 +229,27 @@ paths:
       responses:
         "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: *error
+  /v1/top:
+    parameters: *cluster
+    post:
+      operationId: top
+      summary: Rank the callers, record keys or indexed values by the time that they took in the last few seconds
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [by]
+              properties:
+                by: {type: string, enum: [caller, key, value]}
+                table: {type: string, description: "Unless empty, only this table and its indexes count."}
+                limit: {type: integer, minimum: 0, maximum: 100, description: 0 stands for 20.}
+                timeout_ms: {type: integer, minimum: 0, maximum: 4294967295}
+      responses:
+        "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}}
+        default: *error
 
 components:
   securitySchemes:
@@ -691,6 +712,26 @@ components:
       required: [indexes]
       properties:
         indexes: &indexes {type: array, items: {$ref: "#/components/schemas/Index"}}
+    Top:
+      type: object
+      required: [rows]
+      properties:
+        rows:
+          type: array
+          description: The largest first, of the tables that the caller may read.
+          items:
+            type: object
+            required: [table, index, name, share, calls_per_second, ms_per_second]
+            properties:
+              table: {type: string, description: "For a caller, this, index and operation say where most of its time went."}
+              index: {type: string, description: Empty for the table itself.}
+              operation: {type: string}
+              name: {type: string, description: "A caller, or fields such as merchant_id=7."}
+              share: {type: number, minimum: 0, maximum: 1}
+              calls_per_second: {type: number}
+              ms_per_second: {type: number, description: The time that shards worked on it. 1000 is one core.}
+              caller: {type: string, description: "Who took over half of a key's or a value's time, if that is known."}
+        unreached: {type: array, items: {type: string}, description: "The nodes that did not answer, whose work is missing."}
     Status:
       type: object
       required: [cluster, catalog_up, problems, nodes, indexes, shards]

@@ -60,6 +60,7 @@ func rootCommand() *cobra.Command {
 	)
 	addGroup(root, "Look after a cluster:",
 		statusCommand(),
+		topCommand(),
 		tableCommand(),
 		indexCommand(),
 		backupCommand(),

@@ -49,6 +49,9 @@ func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quo
 	if !conn.Stranger() {
 		conn.Carry(account)
 	}
+	if !account.IsKey() {
+		s.noteCaller(ctx, account, conn)
+	}
 	return account, nil
 }
 
@@ -94,5 +97,6 @@ func (s *Server) sweep(ctx context.Context) {
 			s.connections.CloseOf(hoarders)
 		}
 		s.throttle.Tick(time.Now())
+		s.callers.Sweep(time.Now())
 	})
 }

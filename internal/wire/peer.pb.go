@@ -483,7 +483,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xda\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x19internal/wire/usage.proto\"\xda\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
@@ -520,13 +520,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12F\n" +
-	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories2\xe3\x03\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories2\xe8\x04\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
 	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12U\n" +
 	"\x13ExchangeRevocations\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1e.ledgerline.v1.RevocationLists\x12?\n" +
-	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x12>\n" +
+	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x128\n" +
+	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x16.ledgerline.wire.Usage\x12I\n" +
+	"\vNameCallers\x12\x1c.ledgerline.wire.CallerNames\x1a\x1c.ledgerline.wire.CallerNames\x12>\n" +
 	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x127\n" +
 	"\x06GiveUp\x12\x15.ledgerline.wire.Lost\x1a\x16.google.protobuf.EmptyB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
@@ -559,9 +561,12 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Join)(nil),                // 12: ledgerline.wire.Join
 	(*api.RevocationLists)(nil), // 13: ledgerline.v1.RevocationLists
 	(*api.AuditRequest)(nil),    // 14: ledgerline.v1.AuditRequest
-	(*Lost)(nil),                // 15: ledgerline.wire.Lost
-	(*CatalogReply)(nil),        // 16: ledgerline.wire.CatalogReply
-	(*api.AuditReply)(nil),      // 17: ledgerline.v1.AuditReply
+	(*api.TopRequest)(nil),      // 15: ledgerline.v1.TopRequest
+	(*CallerNames)(nil),         // 16: ledgerline.wire.CallerNames
+	(*Lost)(nil),                // 17: ledgerline.wire.Lost
+	(*CatalogReply)(nil),        // 18: ledgerline.wire.CatalogReply
+	(*api.AuditReply)(nil),      // 19: ledgerline.v1.AuditReply
+	(*Usage)(nil),               // 20: ledgerline.wire.Usage
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
@@ -580,17 +585,21 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	12, // 13: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
 	13, // 14: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
 	14, // 15: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	11, // 16: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	15, // 17: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
-	0,  // 18: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 19: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	16, // 20: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	13, // 21: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
-	17, // 22: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
-	5,  // 23: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	11, // 24: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
+	15, // 16: ledgerline.wire.Peer.Top:input_type -> ledgerline.v1.TopRequest
+	16, // 17: ledgerline.wire.Peer.NameCallers:input_type -> ledgerline.wire.CallerNames
+	11, // 18: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	17, // 19: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
+	0,  // 20: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 21: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	18, // 22: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	13, // 23: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	19, // 24: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	20, // 25: ledgerline.wire.Peer.Top:output_type -> ledgerline.wire.Usage
+	16, // 26: ledgerline.wire.Peer.NameCallers:output_type -> ledgerline.wire.CallerNames
+	5,  // 27: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	11, // 28: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -603,6 +612,7 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_catalog_proto_init()
 	file_internal_wire_report_proto_init()
+	file_internal_wire_usage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

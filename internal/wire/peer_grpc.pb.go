@@ -26,6 +26,8 @@ const (
 	Peer_Admit_FullMethodName               = "/ledgerline.wire.Peer/Admit"
 	Peer_ExchangeRevocations_FullMethodName = "/ledgerline.wire.Peer/ExchangeRevocations"
 	Peer_Audit_FullMethodName               = "/ledgerline.wire.Peer/Audit"
+	Peer_Top_FullMethodName                 = "/ledgerline.wire.Peer/Top"
+	Peer_NameCallers_FullMethodName         = "/ledgerline.wire.Peer/NameCallers"
 	Peer_Inspect_FullMethodName             = "/ledgerline.wire.Peer/Inspect"
 	Peer_GiveUp_FullMethodName              = "/ledgerline.wire.Peer/GiveUp"
 )
@@ -45,6 +47,8 @@ type PeerClient interface {
 	// ExchangeRevocations answers once the caller's lists are on disk.
 	ExchangeRevocations(ctx context.Context, in *api.RevocationLists, opts ...grpc.CallOption) (*api.RevocationLists, error)
 	Audit(ctx context.Context, in *api.AuditRequest, opts ...grpc.CallOption) (*api.AuditReply, error)
+	Top(ctx context.Context, in *api.TopRequest, opts ...grpc.CallOption) (*Usage, error)
+	NameCallers(ctx context.Context, in *CallerNames, opts ...grpc.CallOption) (*CallerNames, error)
 	Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error)
 	// GiveUp concerns only the catalog's own replicas. The catalog tells the others.
 	GiveUp(ctx context.Context, in *Lost, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -108,6 +112,26 @@ func (c *peerClient) Audit(ctx context.Context, in *api.AuditRequest, opts ...gr
 	return out, nil
 }
 
+func (c *peerClient) Top(ctx context.Context, in *api.TopRequest, opts ...grpc.CallOption) (*Usage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Usage)
+	err := c.cc.Invoke(ctx, Peer_Top_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) NameCallers(ctx context.Context, in *CallerNames, opts ...grpc.CallOption) (*CallerNames, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CallerNames)
+	err := c.cc.Invoke(ctx, Peer_NameCallers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Inspection)
@@ -143,6 +167,8 @@ type PeerServer interface {
 	// ExchangeRevocations answers once the caller's lists are on disk.
 	ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error)
 	Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error)
+	Top(context.Context, *api.TopRequest) (*Usage, error)
+	NameCallers(context.Context, *CallerNames) (*CallerNames, error)
 	Inspect(context.Context, *emptypb.Empty) (*Inspection, error)
 	// GiveUp concerns only the catalog's own replicas. The catalog tells the others.
 	GiveUp(context.Context, *Lost) (*emptypb.Empty, error)
@@ -170,6 +196,12 @@ func (UnimplementedPeerServer) ExchangeRevocations(context.Context, *api.Revocat
 }
 func (UnimplementedPeerServer) Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedPeerServer) Top(context.Context, *api.TopRequest) (*Usage, error) {
+	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
+}
+func (UnimplementedPeerServer) NameCallers(context.Context, *CallerNames) (*CallerNames, error) {
+	return nil, status.Error(codes.Unimplemented, "method NameCallers not implemented")
 }
 func (UnimplementedPeerServer) Inspect(context.Context, *emptypb.Empty) (*Inspection, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
@@ -288,6 +320,42 @@ func _Peer_Audit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.TopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Top(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Top_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Top(ctx, req.(*api.TopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_NameCallers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CallerNames)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).NameCallers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_NameCallers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).NameCallers(ctx, req.(*CallerNames))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
@@ -350,6 +418,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Audit",
 			Handler:    _Peer_Audit_Handler,
+		},
+		{
+			MethodName: "Top",
+			Handler:    _Peer_Top_Handler,
+		},
+		{
+			MethodName: "NameCallers",
+			Handler:    _Peer_NameCallers_Handler,
 		},
 		{
 			MethodName: "Inspect",

@@ -158,6 +158,26 @@ func TestShowsReshardingBackupsAndFeedsWithUsersTextAsText(t *testing.T) {
 	}
 }
 
+func TestRanksValuesWithUsersTextAsText(t *testing.T) {
+	const markup, asText = `<img src=x onerror="alert(1)">`, `&lt;img src=x onerror="alert(1)"&gt;`
+	api := answering(t, cluster(9))
+	api.HandleFunc("POST /v1/top", func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), `"by":"value"`) {
+			t.Errorf("the page asked for %s", body)
+		}
+		_ = json.MarshalWrite(w, describe.Top{Unreached: []string{"n2"}, Rows: []describe.TopRow{
+			{Table: "orders", Index: "by_merchant", Name: "merchant=7", Share: 0.614, CallsPerSecond: 12, MSPerSecond: 840.5, Caller: "report"},
+			{Table: "orders", Index: "by_status", Name: "status=" + markup, Share: 0.02, CallsPerSecond: 9000, MSPerSecond: 27},
+		}})
+	})
+	page := render(t, api, url.Values{"top": {"value"}})
+	expect(t, page, `value="value" aria-pressed="true"`, "61.4%", ">merchant=7<", ">orders/by_merchant<", ">report<", ">9,000<",
+		">status="+asText, "The work of n2 is missing")
+	if strings.Contains(page, `<img src="x"`) {
+		t.Error("a value became markup")
+	}
+}
+
 func TestDrawsNineHundredNodesAsSquares(t *testing.T) {
 	page := render(t, answering(t, cluster(900)), nil)
 	expect(t, page, "899 of 900 up", `class="dense"`)

@@ -35,6 +35,7 @@ type Backend interface {
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
 	IndexStatus(context.Context, *api.IndexName) (*api.IndexStatusReply, error)
 	Status(context.Context, *api.StatusRequest) (*api.StatusReply, error)
+	Top(context.Context, *api.TopRequest) (*api.TopReply, error)
 }
 
 type server struct{ backend Backend }
@@ -63,6 +64,7 @@ func Routes(backend Backend, t limits.Turns) map[string]http.HandlerFunc {
 		"/v1/transact_get": {"POST": endpoint(t, dataTimeout, s.transactGet)},
 
 		"/v1/status": {"GET": endpoint(t, dataTimeout, s.status)},
+		"/v1/top":    {"POST": endpoint(t, dataTimeout, s.top)},
 		"/v1/tables": {"GET": endpoint(t, dataTimeout, s.listTables)},
 		table: {
 			"GET":    endpoint(t, dataTimeout, s.getTable),

@@ -292,18 +292,24 @@ func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, so
 
 // Value checks and encodes a document that has the partition fields and no
 // others. The keys of all matching entries begin with the result.
-func (x *Index) Value(match record.Doc) (_ []byte, err error) {
+func (x *Index) Value(match record.Doc) ([]byte, error) {
+	value, err := x.AppendValue(make([]byte, 0, len(match)), match)
+	return slices.Clip(value), err
+}
+
+// AppendValue is Value, but appends the value to dst.
+func (x *Index) AppendValue(dst []byte, match record.Doc) (_ []byte, err error) {
 	defer contain.Panic(contain.As(&err))
 	match, err = flatten(match, x.def.Partition)
 	if err != nil {
 		return nil, within("match", err)
 	}
-	value, err := appendFields(make([]byte, 0, len(match)), x.def.Partition, match, x.textRule(0))
+	value, err := appendFields(dst, x.def.Partition, match, x.textRule(0))
 	if err != nil {
 		return nil, within("match", err)
 	}
-	if len(value) > x.maxKeyBytes {
+	if len(value)-len(dst) > x.maxKeyBytes {
 		return nil, invalid("match is too large: its size may be at most %d bytes", x.maxKeyBytes)
 	}
-	return slices.Clip(value), nil
+	return value, nil
 }

@@ -21,6 +21,8 @@ type Conn struct {
 	Life context.Context
 	// Address is the account of the machine at the other end.
 	Address quota.Account
+	// Named is for whoever notes the name of its caller.
+	Named sync.Once
 
 	// quiet reads and writes the socket without telling the runtime of its system calls, none of which blocks.
 	// A write takes long enough for the runtime to give the processor to another thread otherwise.

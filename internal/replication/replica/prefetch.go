@@ -80,11 +80,17 @@ func (r *replica) prefetch(req *shard.Request) bool {
 		}
 		q.running++
 		reads := r.space.Prefetch()
-		offload(s.Lane, func() { read(reads) }, func() {
+		var took time.Duration
+		offload(s.Lane, func() {
+			began := s.Lane.Now()
+			read(reads)
+			took = s.Lane.Now() - began
+		}, func() {
 			q.running--
+			s.Meter.Add(r.shard, req.Request, took)
 			if !req.Answered() {
 				req.Prefetched = reads
-				reads.Use(func() { r.serve(req) })
+				s.Meter.Resume(r.shard, req.Request, func() { reads.Use(func() { r.serve(req) }) })
 			}
 			q.start(s.Lane)
 		})

@@ -60,9 +60,11 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 		if (r.dirty || r.raft.Fast()) && r.raft.Commit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
-		if !r.prefetch(req) {
-			r.serve(req)
-		}
+		s.Meter.Serve(id, req.Request, func() {
+			if !r.prefetch(req) {
+				r.serve(req)
+			}
+		})
 		return
 	}
 	view := s.View()
@@ -351,10 +353,14 @@ func (e env) resumeWith(req *shard.Request, work func()) {
 	switch {
 	case !e.resume():
 	case req.Prefetched != nil:
-		req.Prefetched.Use(work)
+		e.Charge(req, func() { req.Prefetched.Use(work) })
 	default:
-		work()
+		e.Charge(req, work)
 	}
+}
+
+func (e env) Charge(req *shard.Request, work func()) {
+	e.r.set.Meter.Resume(e.r.shard, req.Request, work)
 }
 
 func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
@@ -388,7 +394,7 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	e.r.countLoad(req)
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.resume() {
-			done(reply)
+			e.Charge(parent, func() { done(reply) })
 		}
 	})
 }

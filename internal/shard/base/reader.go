@@ -42,7 +42,7 @@ func (l *leader) serveRead(req *shard.Request) {
 		}
 		// In the fair queue of reads, a caller's lookups would wait behind all of its pages.
 		l.term.Build(func(finish func()) {
-			l.answerRead(req)
+			l.term.Charge(req, func() { l.answerRead(req) })
 			finish()
 		})
 	})

@@ -470,6 +470,8 @@ func (t *term) SureTime() (time.Time, bool) { return t.ClusterTime(), true }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
+func (t *term) Charge(_ *shard.Request, work func()) { work() }
+
 func (t *term) Build(job func(finish func())) { t.Background(job) }
 
 func (t *term) Steady(job func(finish func())) { t.Background(job) }

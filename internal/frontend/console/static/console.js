@@ -1,5 +1,5 @@
-// The console polls /v1/status and redraws. The address keeps the chosen node
-// and the last query, so a link shows a colleague the same thing.
+// The console polls /v1/status and redraws. The address keeps the chosen node, the
+// ranking and the last query, so a link shows a colleague the same thing.
 // Names and records go into the page only as text, never as markup.
 'use strict';
 
@@ -272,6 +272,43 @@ async function query() {
   }
 }
 
+const topColumns = {
+  caller: [['Caller', r => r.name], ['Mostly', r => `${r.operation} on ${placeOf(r)}`]],
+  key: [['Key', r => r.name], ['Table', r => r.table], ['Mostly by', r => r.caller]],
+  value: [['Value', r => r.name], ['Index', r => placeOf(r)], ['Mostly by', r => r.caller]],
+};
+const placeOf = r => (r.index ? `${r.table}/${r.index}` : r.table);
+const chosenRanking = () => (Object.hasOwn(topColumns, link.get('top')) ? link.get('top') : null);
+
+// A ranking calls every node, so none is asked for until somebody chooses one.
+async function refreshTop() {
+  const by = chosenRanking();
+  for (const button of $('top-by').children) button.ariaPressed = button.value === by;
+  let content = [el('p', { className: 'faint' }, 'Choose callers, keys or values to see which take the most time.')];
+  try {
+    if (by) content = ranking(topColumns[by], await call('v1/top', JSON.stringify({ by, limit: 10 })));
+  } catch (error) {
+    content = [el('p', { className: 'bad' }, error.message)];
+  }
+  if (by === chosenRanking()) show('top', content);
+}
+
+function ranking(columns, { rows, unreached }) {
+  const missing = unreached ? [el('p', { className: 'warn' }, `The work of ${unreached.join(', ')} is missing: no answer.`)] : [];
+  if (!rows.length) return [el('p', { className: 'faint' }, 'There were none in the last few seconds.'), ...missing];
+  const heads = ['Share of the time', ...columns.map(([head]) => head), 'Calls a second', 'ms a second'];
+  const line = r => el('tr', {},
+    el('td', {}, el('progress', { value: r.share }), `${(100 * r.share).toFixed(1)}%`),
+    columns.map(([, pick]) => el('td', { title: pick(r) ?? '' }, pick(r))),
+    el('td', {}, number(r.calls_per_second)), el('td', {}, number(r.ms_per_second)));
+  return [el('table', {}, el('tr', {}, heads.map(head => el('th', {}, head))), rows.map(line)), ...missing];
+}
+
+async function pollTop() {
+  if (!document.hidden) await refreshTop();
+  setTimeout(pollTop, cluster?.nodes.length > 100 ? 5000 : 2000);
+}
+
 function remember(name, value) {
   if (value) link.set(name, value);
   else link.delete(name);
@@ -283,6 +320,10 @@ $('nodes').onclick = event => {
   remember('node', name !== link.get('node') && name);
   draw();
 };
+$('top-by').onclick = ({ target }) => {
+  remember('top', target.value !== link.get('top') && target.value);
+  refreshTop();
+};
 $('index').onchange = suggestMatch;
 $('query').onsubmit = event => {
   event.preventDefault();
@@ -291,3 +332,4 @@ $('query').onsubmit = event => {
   query();
 };
 poll();
+pollTop();

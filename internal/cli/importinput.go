@@ -19,8 +19,10 @@ type importInput struct {
 	format   string
 	types    []string
 	ifAbsent bool
-	// quotes is nil unless the flag was given.
-	quotes *bool
+	// These are nil unless their flags were given.
+	quotes, escapes *bool
+	null            *string
+	columns         []string
 
 	// name is empty for standard input.
 	name   string
@@ -38,13 +40,28 @@ func (in *importInput) options() string {
 	for _, text := range slices.Sorted(slices.Values(in.types)) {
 		flags = append(flags, fmt.Sprintf("--type %q", text))
 	}
-	if in.quotes != nil {
-		flags = append(flags, fmt.Sprint("--quotes=", *in.quotes))
-	}
+	flags = append(flags, in.dialect()...)
 	if in.ifAbsent {
 		flags = append(flags, "--if-absent")
 	}
 	return strings.Join(flags, " ")
+}
+
+// dialect spells the flags that say how CSV is written.
+func (in *importInput) dialect() (flags []string) {
+	if in.quotes != nil {
+		flags = append(flags, fmt.Sprint("--quotes=", *in.quotes))
+	}
+	if in.escapes != nil {
+		flags = append(flags, fmt.Sprint("--escapes=", *in.escapes))
+	}
+	if in.null != nil {
+		flags = append(flags, fmt.Sprintf("--null=%q", *in.null))
+	}
+	if in.columns != nil {
+		flags = append(flags, fmt.Sprintf("--columns=%q", strings.Join(in.columns, ",")))
+	}
+	return flags
 }
 
 // open reads a whole file, or copies a pipe.
@@ -70,8 +87,9 @@ func (in *importInput) openFormat(table *api.Table, held heldKinds, at bulk.Posi
 		return in.openCSV(table, held, at)
 	case len(in.types) > 0:
 		return nil, errors.New("--type is only for CSV, since the other formats have their own kinds of values")
-	case in.quotes != nil:
-		return nil, errors.New("--quotes is only for CSV")
+	case in.dialect() != nil:
+		flag, _, _ := strings.Cut(in.dialect()[0], "=")
+		return nil, fmt.Errorf("%s is only for CSV; add --format csv if that is what the input is", flag)
 	case in.file != nil: // A file that is malformed anywhere is refused before anything is written.
 		items, err := in.openJSON(format, at)
 		if err == nil {
@@ -106,7 +124,8 @@ func (in *importInput) openCSV(table *api.Table, held heldKinds, at bulk.Positio
 			return nil, fmt.Errorf("CSV is read twice, and copying it to a temporary file failed: %w", err)
 		}
 	}
-	return bulk.OpenCSV(in.fromStart, table, bulk.CSVOptions{Kinds: kinds, Quotes: in.quotes, Held: held}, at)
+	options := bulk.CSVOptions{Kinds: kinds, Quotes: in.quotes, Escapes: in.escapes, Null: in.null, Columns: in.columns, Held: held}
+	return bulk.OpenCSV(in.fromStart, table, options, at)
 }
 
 // copyStream makes a file without a name, which goes with the process, however that ends.

@@ -543,4 +543,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Two lists of names were taken apart wrongly](bug-names-taken-apart-wrongly.md)
 - [Kept refusals filled a full disk, and the memory of a node that caught up](bug-kept-refusals-take-disk-and-memory.md)
 - [A voter that had just been removed passed for a learner](bug-removed-voter-passes-for-a-learner.md)
+- [Dumps of PostgreSQL and MySQL were misread](bug-dumps-were-misread.md)
 - [Conditions read a path in several ways](bug-conditions-read-a-path-in-two-ways.md)

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -20,6 +21,9 @@ var cellKinds = map[string]func(cell string) record.Value{
 	"decimal-comma": func(cell string) record.Value { return number(cell, ".", ",") },
 	"bool":          boolean,
 	"bytes": func(cell string) record.Value {
+		if value := bytea(cell); value != nil {
+			return value
+		}
 		if data, err := base64.StdEncoding.DecodeString(cell); err == nil {
 			return record.Bytes(data)
 		}
@@ -33,10 +37,23 @@ var cellKinds = map[string]func(cell string) record.Value{
 	},
 }
 
+// boolean also reads those of PostgreSQL and MySQL.
 func boolean(cell string) record.Value {
-	cell = strings.TrimSpace(cell)
-	if yes := strings.EqualFold(cell, "true"); yes || strings.EqualFold(cell, "false") {
-		return record.Bool(yes)
+	switch strings.ToLower(strings.TrimSpace(cell)) {
+	case "true", "t", "1":
+		return record.Bool(true)
+	case "false", "f", "0":
+		return record.Bool(false)
+	}
+	return nil
+}
+
+// bytea reads bytes as PostgreSQL writes them.
+func bytea(cell string) record.Value {
+	if digits, marked := strings.CutPrefix(cell, `\x`); marked {
+		if data, err := hex.DecodeString(digits); err == nil {
+			return record.Bytes(data)
+		}
 	}
 	return nil
 }
@@ -69,6 +86,8 @@ const (
 	leadingZero                // 01067
 	localNumber                // 1,5 or 1 000 or 1.2E+15
 	truthValue
+	truthLetter // t
+	hexBytes    // \x00ff
 	words
 	shapes
 )
@@ -85,8 +104,12 @@ func shapeOf(cell string) shape {
 		return threeDecimals
 	case plain:
 		return plainNumber
-	case boolean(cell) != nil:
+	case strings.EqualFold(cell, "true"), strings.EqualFold(cell, "false"):
 		return truthValue
+	case cell == "t", cell == "f":
+		return truthLetter
+	case bytea(cell) != nil:
+		return hexBytes
 	case numberLike.MatchString(cell):
 		return localNumber
 	}
@@ -182,11 +205,24 @@ func (c *column) settle(separator rune) error {
 	case all == 0:
 		c.kind, c.blank = "text", true
 		return nil
+	case c.seen[truthLetter].count == all:
+		return c.settleDumped(c.seen[truthLetter], "bool", record.KindBool)
+	case c.seen[hexBytes].count == all:
+		return c.settleDumped(c.seen[hexBytes], "bytes", record.KindBytes)
 	}
 	if err := c.infer(all, separator); err != nil {
 		return err
 	}
 	return c.checkHeld()
+}
+
+// settleDumped is for a column that may be text, or of a kind that PostgreSQL writes in that way.
+func (c *column) settleDumped(s sightings, name string, kind record.Kind) error {
+	if c.kind = name; slices.Equal(c.held, []record.Kind{kind}) {
+		return nil
+	}
+	const text = "column %q can be read in two ways: line %d has %.40q; add --type %q if it is from PostgreSQL, or %q"
+	return fmt.Errorf(text, c.name, s.line, s.first, c.name+"="+name, c.name+"=text")
 }
 
 func (c *column) settleNotation(separator rune) error {
@@ -210,7 +246,7 @@ func (c *column) checkHeld() error {
 		return nil
 	}
 	var s sightings
-	for _, telling := range []shape{plainNumber, threeDecimals, truthValue, localNumber, words, leadingZero} {
+	for _, telling := range []shape{plainNumber, threeDecimals, truthValue, localNumber, truthLetter, hexBytes, words, leadingZero} {
 		if c.seen[telling].count > 0 {
 			s = c.seen[telling]
 		}
@@ -224,7 +260,7 @@ func (c *column) infer(all int64, separator rune) error {
 	numbers := c.seen[plainNumber].count + c.seen[threeDecimals].count + c.seen[localNumber].count
 	// A spreadsheet separates by something else than commas where those are decimal points. A column of
 	// which no more than half looks like numbers is one of names or codes, some of which happen to be digits.
-	doubtful := []shape{words, truthValue, localNumber}
+	doubtful := []shape{words, truthValue, truthLetter, hexBytes, localNumber}
 	if separator != ',' {
 		doubtful = append(doubtful, threeDecimals)
 	}

@@ -19,6 +19,12 @@ type CSVOptions struct {
 	Kinds map[string]string
 	// Quotes says whether a quote encloses a cell, unless it is nil.
 	Quotes *bool
+	// Escapes says whether a backslash begins an escape, unless it is nil.
+	Escapes *bool
+	// Null is the cell that stands for no value if it has no quotes, unless it is nil.
+	Null *string
+	// Columns names the fields of an input whose first row does not.
+	Columns []string
 	// Held returns what the table's records have in some fields.
 	Held func(fields []string) (Held, error)
 }
@@ -27,8 +33,7 @@ type CSVOptions struct {
 // table's definition or its records, or else shows in all of its column. So the input is read twice, and each call of open begins it again.
 // Whatever is wrong with the input as a whole is found in the first pass, before anything is written.
 func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOptions, at Position) (Source, error) {
-	quoted := options.Quotes == nil || *options.Quotes
-	rows, header, err := openRows(open, table, quoted)
+	rows, header, err := openRows(open, table, options)
 	if err != nil {
 		return nil, err
 	}
@@ -37,10 +42,14 @@ func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOption
 		return nil, err
 	}
 	quotes := newQuoting(rows.parser.Comma, header, columns)
-	if err := survey(rows, columns, &quotes, len(options.Kinds) > 0); err != nil {
+	dump := dumpSigns{rows: rows}
+	if err := survey(rows, columns, len(options.Kinds) > 0, quotes.see, dump.see); err != nil {
 		return nil, err
 	}
-	if err := quotes.settle(); err != nil && options.Quotes == nil {
+	if err := dump.settle(options); err != nil {
+		return nil, err
+	}
+	if err := quotes.settle(); err != nil && options.Quotes == nil && !rows.escaped {
 		return nil, err
 	}
 	for _, c := range columns {
@@ -49,7 +58,7 @@ func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOption
 	if err != nil {
 		return nil, err
 	}
-	if rows, _, err = openRows(open, table, quoted); err != nil {
+	if rows, _, err = openRows(open, table, options); err != nil {
 		return nil, err
 	}
 	items := &csvItems{rows: rows, columns: columns, held: options.Held}
@@ -93,8 +102,8 @@ func columnsOf(header []string, table *api.Table, options CSVOptions) ([]*column
 	return columns, nil
 }
 
-// survey shows every row to the columns, and to quotes.
-func survey(rows *csvRows, columns []*column, quotes *quoting, kindsNamed bool) error {
+// survey shows every row to the columns, and to some others.
+func survey(rows *csvRows, columns []*column, kindsNamed bool, others ...func(row)) error {
 	for {
 		r, err := rows.next()
 		if errors.Is(err, io.EOF) {
@@ -108,7 +117,10 @@ func survey(rows *csvRows, columns []*column, quotes *quoting, kindsNamed bool) 
 		case again && !kindsNamed && strings.Contains(r.text, columns[0].name):
 			return fmt.Errorf("line %d names the fields again: remove it, or add --type %q if it is a value", r.line, columns[0].name+"=text")
 		}
-		if quotes.see(r); misfit(r.cells, columns) == nil {
+		for _, see := range others {
+			see(r)
+		}
+		if misfit(r.cells, columns) == nil {
 			for i, c := range columns[:min(len(columns), len(r.cells))] {
 				c.see(r.cells[i], r.line)
 			}
@@ -197,13 +209,19 @@ func (c *csvItems) confirmGuesses(it *item) {
 	}
 }
 
+// isEmptyText reports whether an empty cell is a value. That takes an input which tells it from an absent one.
+func (c *csvItems) isEmptyText(i int) bool {
+	_, null := slices.BinarySearch(c.nulls, i)
+	return (c.rows.escaped || c.rows.null != nil) && !null && c.columns[i].kind == "text" && c.columns[i].name != ""
+}
+
 func (c *csvItems) record() (doc record.Doc, _ error) {
 	if err := misfit(c.cells, c.columns); err != nil {
 		return nil, err
 	}
 	for i, cell := range c.cells[:min(len(c.cells), len(c.columns))] {
 		column := c.columns[i]
-		if !column.holds(cell) {
+		if !column.holds(cell) && !c.isEmptyText(i) {
 			continue
 		}
 		value := cellKinds[column.kind](cell)

@@ -24,10 +24,15 @@ type csvRows struct {
 	parser *csv.Reader
 	// unparsed is what the parser has been given, beyond the rows that it has returned.
 	unparsed bytes.Buffer
-	// lines takes the parser's place if quotes are ordinary characters, and counted is how many it has given.
+	// lines takes the parser's place if quotes are ordinary characters or there are escapes, and counted is how many it has given.
 	lines   *bufio.Reader
 	counted int64
 	header  []string
+
+	quoted, escaped bool
+	// null is that of CSVOptions, and lineEnd that of an input with escapes.
+	null    *string
+	lineEnd string
 }
 
 // row is the cells of one or more lines.
@@ -36,9 +41,14 @@ type row struct {
 	// text is as the input has it, and line is where it begins.
 	text string
 	line int64
+	// written has the cells as an input with escapes has them.
+	written []string
+	// nulls lists the cells that were emptied since they stand for no value, and likeNull is one that may.
+	nulls    []int
+	likeNull string
 }
 
-func openRows(open func() (io.Reader, error), table *api.Table, quoted bool) (*csvRows, row, error) {
+func openRows(open func() (io.Reader, error), table *api.Table, options CSVOptions) (*csvRows, row, error) {
 	input, err := open()
 	if err != nil {
 		return nil, row{}, err
@@ -46,9 +56,9 @@ func openRows(open func() (io.Reader, error), table *api.Table, quoted bool) (*c
 	text := asText(input)
 	r := &csvRows{input: bounded{input: text}}
 	r.parser = csv.NewReader(io.TeeReader(&r.input, &r.unparsed))
-	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text)
-	if r.parser.FieldsPerRecord = -1; !quoted {
-		r.lines = bufio.NewReader(&r.input)
+	r.chooseDialect(text, options)
+	if len(options.Columns) > 0 {
+		return r, row{}, r.setHeader(options.Columns, "--columns", table)
 	}
 	header, err := r.next()
 	if err == nil && header.cells[0] == "sep=" { // Excel's way to name the separator.
@@ -57,24 +67,37 @@ func openRows(open func() (io.Reader, error), table *api.Table, quoted bool) (*c
 	if errors.Is(err, io.EOF) {
 		err = errors.New("the input is empty: its first row must name the fields")
 	} else if err == nil {
-		err = r.setHeader(header, table)
+		err = r.setHeader(header.cells, fmt.Sprint("line ", header.line), table)
 	}
 	return r, header, err
 }
 
-func (r *csvRows) setHeader(header row, table *api.Table) error {
-	for _, name := range header.cells {
+func (r *csvRows) chooseDialect(text *bufio.Reader, options CSVOptions) {
+	r.parser.FieldsPerRecord = -1
+	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text, len(options.Columns))
+	r.null, r.escaped = options.Null, options.Escapes != nil && *options.Escapes
+	if r.quoted = !r.escaped || r.parser.Comma != '\t'; options.Quotes != nil {
+		r.quoted = *options.Quotes
+	}
+	if r.escaped || !r.quoted {
+		r.lines = bufio.NewReader(&r.input)
+	}
+}
+
+func (r *csvRows) setHeader(names []string, where string, table *api.Table) error {
+	for _, name := range names {
 		if name = strings.TrimSpace(name); strings.Contains(strings.ReplaceAll(name, "\r\n", ""), "\r") {
 			return errLoneCR
 		} else if name != "" && slices.Contains(r.header, name) {
-			return fmt.Errorf("line %d names the field %q twice", header.line, name)
+			return fmt.Errorf("%s names the field %q twice", where, name)
 		}
 		r.header = append(r.header, name)
 	}
 	for _, name := range table.Key {
 		if !slices.Contains(r.header, name) {
-			return fmt.Errorf("no column is the key's field %q: the first row must name the fields, and line %d has %.40q",
-				name, header.line, r.header[:min(len(r.header), 20)])
+			return fmt.Errorf("no column is the key's field %q: the first row must name the fields, and %s has %.40q; "+
+				"for a file without such a row, list them in --columns",
+				name, where, r.header[:min(len(r.header), 20)])
 		}
 	}
 	return nil
@@ -82,9 +105,13 @@ func (r *csvRows) setHeader(header row, table *api.Table) error {
 
 // separatorOf returns the comma, semicolon or tab that the first line has most of, outside of quotes.
 // It also reports whether a space follows each, which then belongs to no value.
-func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
+// If the user has named some columns, that line has values, in which commas are usual and tabs are not.
+func separatorOf(text *bufio.Reader, named int) (separator rune, spaced bool) {
 	start, _ := text.Peek(text.Size()) // Whoever reads on meets the error again.
 	first, _, _ := bytes.Cut(bytes.TrimLeft(start, " \r\n"), []byte("\n"))
+	if named == 1 || named > 1 && bytes.ContainsRune(first, '\t') {
+		return '\t', false
+	}
 	counts, beforeSpace, quoted := map[rune]int{}, map[rune]int{}, false
 	for i, b := range first {
 		if quoted = quoted != (b == '"'); quoted {
@@ -96,38 +123,50 @@ func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
 	}
 	// Of two that are as frequent, the one before a space is more likely part of a name.
 	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return cmp.Or(counts[a]-counts[b], beforeSpace[b]-beforeSpace[a]) })
-	return separator, separator != '\t' && beforeSpace[separator] >= max(counts[separator], 1)
+	return separator, named == 0 && separator != '\t' && beforeSpace[separator] >= max(counts[separator], 1)
 }
 
 func (r *csvRows) next() (next row, err error) {
 	for !slices.ContainsFunc(next.cells, filled) {
-		if r.input.renew(); r.lines != nil {
-			next, err = r.readUnquoted()
-		} else {
+		switch r.input.renew(); {
+		case r.escaped:
+			next, err = r.readEscaped()
+		case r.quoted:
 			next, err = r.readQuoted()
+		default:
+			next, err = r.readUnquoted()
 		}
 		if err != nil {
 			return row{}, err
 		}
 	}
+	r.takeNulls(&next)
 	if !utf8.ValidString(next.text) {
 		return row{}, fmt.Errorf("line %d is no UTF-8 text: save the file as CSV UTF-8", next.line)
 	}
 	return next, nil
 }
 
-func (r *csvRows) readUnquoted() (row, error) {
+func (r *csvRows) readLine() (string, error) {
 	text, err := r.lines.ReadString('\n')
 	if r.counted++; errors.Is(err, errTooLong) {
-		return row{}, fmt.Errorf("line %d: %w", r.counted, err)
+		return "", fmt.Errorf("line %d: %w", r.counted, err)
 	} else if err != nil && (text == "" || !errors.Is(err, io.EOF)) {
+		return "", err
+	}
+	return text, nil
+}
+
+func (r *csvRows) readUnquoted() (row, error) {
+	text, err := r.readLine()
+	if err != nil {
 		return row{}, err
 	}
 	cells := strings.Split(strings.TrimRight(text, "\r\n"), string(r.parser.Comma))
 	for i := 0; i < len(cells) && r.parser.TrimLeadingSpace; i++ {
 		cells[i] = strings.TrimLeft(cells[i], " ")
 	}
-	return row{cells, text, r.counted}, nil
+	return row{cells: cells, text: text, line: r.counted}, nil
 }
 
 func (r *csvRows) readQuoted() (row, error) {
@@ -139,6 +178,8 @@ func (r *csvRows) readQuoted() (row, error) {
 		return row{}, fmt.Errorf(`a row near byte %d ends in CR CR LF, as when Python writes CSV on Windows without newline="": save the file with LF or CRLF`, from)
 	case err != nil && strings.Contains(text, "\r") && !strings.Contains(text, "\n"):
 		return row{}, errors.Join(err, errLoneCR)
+	case err != nil && strings.Contains(text, `\"`):
+		return row{}, fmt.Errorf("%w; %s", err, escapesAdvice)
 	case errors.Is(err, errTooLong):
 		return row{}, fmt.Errorf("a row near byte %d may lack a closing quote: %w; %s", from, err, ordinaryQuotesAdvice)
 	case errors.Is(err, csv.ErrQuote), errors.Is(err, csv.ErrBareQuote):
@@ -152,7 +193,7 @@ func (r *csvRows) readQuoted() (row, error) {
 		return row{}, fmt.Errorf("a cell on line %d begins with a tab or an unusual space: delete that, or put quotes round the cell", line)
 	}
 	restoreLineEnds(cells, text)
-	return row{cells, text, int64(line)}, nil
+	return row{cells: cells, text: text, line: int64(line)}, nil
 }
 
 func oddSpaces(text string) (count int) {

@@ -13,6 +13,8 @@ import (
 
 const ordinaryQuotesAdvice = "if quotes are ordinary characters there, as in a database's dump, add --quotes=false"
 
+const twoReadingsOfQuotes = "the quotes on line %d can be read in two ways: add --quotes if they enclose a cell; " + ordinaryQuotesAdvice
+
 // An address of two or three lines may have a row's number of commas in each by chance. More lines seldom do.
 const suspiciousLines = 4
 
@@ -67,14 +69,13 @@ func (q *quoting) see(r row) {
 // settle refuses an input that has two readings. Between commas, quotes round a cell are too usual to be doubted.
 // Text seldom has tabs, so lines that each have the right number of those are doubted whatever the other rows show.
 func (q *quoting) settle() error {
-	const text = "the quotes on line %d can be read in two ways: add --quotes if they enclose a cell; " + ordinaryQuotesAdvice
 	switch tabs := q.separator == '\t'; {
 	case q.swallowing != 0:
-		return fmt.Errorf(text, q.swallowing)
+		return fmt.Errorf(twoReadingsOfQuotes, q.swallowing)
 	case q.manyLines != 0 && (tabs || !q.proven):
-		return fmt.Errorf(text, q.manyLines)
+		return fmt.Errorf(twoReadingsOfQuotes, q.manyLines)
 	case q.oneLine != 0 && tabs && !q.proven:
-		return fmt.Errorf(text, q.oneLine)
+		return fmt.Errorf(twoReadingsOfQuotes, q.oneLine)
 	}
 	return nil
 }

@@ -544,4 +544,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Kept refusals filled a full disk, and the memory of a node that caught up](bug-kept-refusals-take-disk-and-memory.md)
 - [A voter that had just been removed passed for a learner](bug-removed-voter-passes-for-a-learner.md)
 - [Dumps of PostgreSQL and MySQL were misread](bug-dumps-were-misread.md)
+- [Clocks that jumped ahead expired live records](bug-clocks-that-jump-ahead.md)
 - [Conditions read a path in several ways](bug-conditions-read-a-path-in-two-ways.md)

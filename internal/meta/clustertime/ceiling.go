@@ -6,6 +6,9 @@ import "time"
 // No clock can tell such a stop from a jump, so a longer one needs an operator's word.
 const maxShutdown = 5 * time.Minute
 
+// UsualHeadroomMs is how far the ceiling is above clocks that run evenly. Heartbeats give only its offset from there, to stay small.
+const UsualHeadroomMs = int64(tolerance / time.Millisecond)
+
 // Ceiling is the latest that the time of day can be, going by the time that monotonic clocks have seen pass. It stays
 // a tolerance above clocks that run evenly. When they jump beyond it, it goes on as before, and so does all deleting.
 //

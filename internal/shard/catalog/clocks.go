@@ -72,7 +72,10 @@ func (k *timekeeper) now() time.Duration {
 func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
 	r := reading{at: k.now()}
 	if before, ok := k.readings[heartbeat.Node]; ok && !heartbeat.Whole && r.at-before.at < downAfter {
-		r.wall, r.ceiling = time.UnixMilli(heartbeat.WallMs), originOf(heartbeat.CeilingMs, r.at)
+		r.wall = time.UnixMilli(heartbeat.WallMs)
+		if offset := heartbeat.CeilingOffsetMs; offset != nil {
+			r.ceiling = originOf(heartbeat.WallMs+clustertime.UsualHeadroomMs+*offset, r.at)
+		}
 		if heartbeat.ToldAheadMs != nil {
 			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)
 		}
@@ -159,7 +162,9 @@ func (k *timekeeper) reply() *wire.CatalogReply {
 		return &wire.CatalogReply{}
 	}
 	reply := &wire.CatalogReply{ClusterTimeMs: k.origin.Add(now).UnixMilli(), ClockDisputeMs: k.dispute.Milliseconds()}
-	reply.CeilingMs = k.ceilingMs()
+	if ceiling := k.ceilingMs(); ceiling != 0 {
+		reply.CeilingOffsetMs = ceiling - reply.ClusterTimeMs - clustertime.UsualHeadroomMs
+	}
 	if agreed := k.agreedMs(); agreed != 0 {
 		reply.AgreedBehindMs = new(reply.ClusterTimeMs - agreed)
 	}

@@ -96,8 +96,8 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 		last: at, steadyFrom: a.clock.steadyFrom, settled: true,
 		origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond,
 	}
-	if reply.CeilingMs != 0 {
-		a.clock.ceiling = time.UnixMilli(reply.CeilingMs).Add(-at.Now)
+	if a.env.View().Format >= version.Format6 {
+		a.clock.ceiling = time.UnixMilli(told + clustertime.UsualHeadroomMs + reply.CeilingOffsetMs).Add(-at.Now)
 	}
 	a.publishTime(at, agreed)
 }

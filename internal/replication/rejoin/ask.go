@@ -22,9 +22,14 @@ func (m *Machine) beginRecovery() {
 	nonce := m.node.Random()
 	m.recover(Start{
 		Nonce: nonce, Clock: uint64(max(m.node.Wall().UnixMilli(), 0)), Address: m.address,
-		Disk: m.disk(), TargetHolds: m.record.stored.TargetHolds, Changes: changes,
+		Disk: m.disk(), TargetHolds: m.record.stored.TargetHolds, Changes: changes, PlanVersion: m.listing().GetVersion(),
 	})
 	m.record.beganRecovery(nonce)
+	m.storeIncarnation()
+}
+
+// storeIncarnation logs a new incarnation, and holds the questions back until it is synced.
+func (m *Machine) storeIncarnation() {
 	m.store()
 	m.unsynced++
 	m.do.AfterSync(func() { m.unsynced-- })
@@ -115,6 +120,14 @@ func (m *Machine) Advance() {
 		return // Its own log may still change the group.
 	}
 	m.forgetLost(m.facts())
+	switch facts := m.facts(); {
+	case m.mustAskAgain(facts):
+		m.askAgain(facts)
+		m.storeIncarnation()
+		m.askAt = 0
+	case m.targetMayBeLost(facts):
+		m.do.Soon(m.recoverIfTargetMayBeLost)
+	}
 	if deleted := m.deletedVoters(m.facts()); len(deleted) > 0 {
 		if !m.ofCatalog() && !m.hasSavedView() {
 			return // As with any give-up: see HeedGiveUps.

@@ -41,10 +41,11 @@
 //
 //	state.go        the phase and the crash vector
 //	recovery.go     whose answers are enough
+//	outdated.go     answers that a change of the group has overtaken
 //	unwitnessed.go  what more is needed if most voters may be old copies
 //	copied.go       the same, if some of them are known to be copies
 //	lineage.go      telling a disk of an abandoned history
 //
-// model/restart.pml and model/moves.pml check the rule. The method is from Michael, Ports, Sharma and Szekeres,
+// model/restart.pml, moves.pml and drains.pml check the rule. The method is from Michael, Ports, Sharma and Szekeres,
 // "Recovering Shared Objects Without Stable Storage", 2017.
 package rejoin

@@ -189,6 +189,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			for _, m := range p.Plan.Members {
 				m.Leaving = strings.Contains(facts["leaving"], letter(m.Replica))
 			}
+			p.start.PlanVersion = version
 		case "confirmed":
 			p.PlanMayBeOld = value == "false"
 		case "removals":
@@ -260,6 +261,12 @@ func (p *process) deliver(at int) {
 
 // advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.
 func (p *process) advance() string {
+	switch {
+	case p.mustAskAgain(p.Facts):
+		p.State.askAgain(p.Facts)
+	case p.targetMayBeLost(p.Facts):
+		p.recover(p.start)
+	}
 	term := p.State.advance(p.Facts)
 	if p.Phase() == Normal {
 		p.start.Disk = Disk{Current: true}

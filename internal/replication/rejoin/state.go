@@ -84,6 +84,8 @@ type Start struct {
 	TargetHolds bool
 	// Changes are those of the group that its log holds, and that it will not apply by itself.
 	Changes Changes
+	// PlanVersion is that of the shard in its node's view.
+	PlanVersion uint64
 }
 
 // recover begins a new incarnation.
@@ -93,7 +95,7 @@ func (s *State) recover(start Start) {
 	}
 	s.phase, s.lastCopy = Recovering, nil
 	s.recovery = &recovery{
-		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{},
+		Start: start, knownPlan: start.PlanVersion, answers: map[api.ReplicaID]*wire.RejoinAnswer{},
 		discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},
 	}
 	// A disk that may be old has forgotten later incarnations, and so may all the others. Were one of those to

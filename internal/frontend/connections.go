@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
@@ -44,7 +45,7 @@ func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quo
 		return 0, refusal
 	}
 	if conn.Stranger() && !conn.Admit(account, validity(callerOf(ctx), b)) {
-		return 0, limits.Overloaded("this caller has its share of the node's connections")
+		return 0, limits.Overloaded(cause.CallerConnections, "this caller has its share of the node's connections")
 	}
 	if !conn.Stranger() {
 		conn.Carry(account)

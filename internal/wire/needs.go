@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
+)
 
 // Priority says how soon a request must be served.
 type Priority int
@@ -87,4 +91,25 @@ func (r *Request) Dwell() time.Duration {
 		return min(time.Duration(r.GetChanges().WaitMs)*time.Millisecond, MaxChangesWait)
 	}
 	return 0
+}
+
+// Class returns the class of work that a request is counted in.
+func (r *Request) Class() cause.Class {
+	switch {
+	case r.Bulk(), r.GetChunk() != nil:
+		return cause.Bulk
+	case r.Writes():
+		return cause.Write
+	case r.ForClient():
+		return cause.Lookup
+	}
+	switch r.GetOp().(type) {
+	case *Request_Intent, *Request_TxnStep, *Request_TxnResolution, *Request_TxnInquiry:
+		return cause.Write
+	case *Request_Feed, *Request_Fetch, *Request_Aggregate, *Request_Refreshes, *Request_Invalidated, *Request_Wake:
+		return cause.Replication
+	case *Request_Pull:
+		return cause.Copy
+	}
+	return cause.Maintenance
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -118,7 +119,7 @@ func IsLargeRefusal(e *api.Error) bool { return e != nil && e.Item != nil && e.S
 
 // NoMemory refuses a call for which its account has no room.
 func NoMemory() *api.Error {
-	return Overloaded("this caller's requests and unread replies have taken its share of the node's memory")
+	return Overloaded(cause.CallerMemory, "this caller's requests and unread replies have taken its share of the node's memory")
 }
 
 // CheckSize refuses a request that has too many bytes, whatever its kind.
@@ -186,8 +187,9 @@ func Malformed(err error) *api.Error {
 }
 
 // Overloaded refuses a call that may be sent again soon.
-func Overloaded(why string) *api.Error {
-	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", why)
+func Overloaded(why cause.Shortage, text string) *api.Error {
+	cause.Process.Refuse(cause.Unknown, why)
+	err := api.Errorf(api.Error_OVERLOADED, "%s; send fewer at once", text)
 	err.RetryAfterMs = 50
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
@@ -115,7 +116,7 @@ func (t *Throttle) Prepay(ctx context.Context, size int) (context.Context, error
 	wait := t.Charge(quota.FromContext(ctx), RefusalCost(size-paid), time.Now())
 	Sleep(ctx, wait)
 	if wait >= maxWait {
-		return ctx, Overloaded("this caller sends large lookups too fast")
+		return ctx, Overloaded(cause.CallerRate, "this caller sends large lookups too fast")
 	}
 	return context.WithValue(ctx, prepaidKey{}, size), nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -32,6 +33,7 @@ type Sources struct {
 	Requests *Requests
 	Host     interface {
 		Stats() host.Stats
+		Causes() *cause.Counts
 		Disk() *api.Disk
 		View() *topology.View
 		Reports() (reports []*wire.Report, replicas int)
@@ -68,6 +70,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	scrape(out).gauge("replicas", "Replicas on this node.", float64(replicas), nil)
 	scrape(out).shards(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
+	scrape(out).causes(c.Host.Causes())
 	scrape(out).storage(c.Sources)
 	if c.Clients != nil {
 		connections, bytes := c.Clients()

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -24,6 +26,16 @@ import (
 type fakeHost struct{}
 
 func (fakeHost) Stats() host.Stats { return host.Stats{Elections: 6} }
+
+func (fakeHost) Causes() *cause.Counts {
+	var lane cause.Counter
+	lane.Refuse(cause.Write, cause.EngineBehind)
+	lane.Waits(cause.Lookup, cause.NoLeader, 2, 250*time.Millisecond)
+	lane.Change(cause.HandOverSick)
+	counts := new(cause.Counts)
+	counts.Add(&lane)
+	return counts
+}
 
 func (fakeHost) View() *topology.View {
 	d := &api.Delta{Version: 1, Nodes: []*api.Node{{Id: 1}}, Tables: []*api.Table{{
@@ -106,6 +118,9 @@ func TestScrape(t *testing.T) {
 		`request_duration_seconds_count{op="query"} 1`,
 		`request_errors_total{code="duplicate",op="write"} 1`,
 		`request_failures_total 1`, `disk_full 1`,
+		`refusals_total{cause="engine_behind",class="write",resource="engine"} 1`,
+		`wait_seconds_total{cause="no_leader",class="lookup",resource="shard"} 0.5`,
+		`leader_changes_total{cause="sick",event="hand_over"} 1`,
 		`shards_led 6`, `shards_weak 1`, `replicas_waiting 1`,
 		`table_rows{table="orders"} 200`, `backup_timestamp_seconds{to="/backups"} 5`,
 		`index_lag_seconds{index="open",table="orders"} 0.25`,

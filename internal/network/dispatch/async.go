@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
@@ -91,6 +92,7 @@ func (d *Dispatcher) admit() *api.Error {
 		return nil
 	}
 	d.started.Add(-1)
+	cause.Process.Refuse(cause.Unknown, cause.CallerRequests)
 	return api.Errorf(api.Error_OVERLOADED, "this client has %d calls under way; start fewer at once", maxStarted)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 )
 
@@ -41,6 +42,7 @@ func BatchGet(
 				return &api.GetResult{Reply: reply, Error: err}
 			}
 		}
+		cause.Process.Refuse(cause.Lookup, cause.CallerMemory)
 		return &api.GetResult{Error: api.Errorf(api.Error_OVERLOADED, "the reply to the batch is full; ask for this record again")}
 	})
 	return &api.BatchGetReply{Results: results}, err

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
 )
 
@@ -138,10 +139,12 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	case l.hangUp == nil && !l.dial(k.request.Shard), full && l.suspect.Load():
 		return 0, l.failure
 	case full:
+		cause.Process.Refuse(cause.Unknown, cause.CallerRequests)
 		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	case l.owner.config.Local != nil && l.queue.Wait() > drain.LargeWriteWait && !l.suspect.Load() && k.isLargeWrite():
 		// A gateway's link also carries the lookups of other callers.
 		l.owner.linksFullUntil.Store(int64(l.owner.timer.now() + busySilence))
+		cause.Process.Refuse(cause.Unknown, cause.LinkFull)
 		refusal := api.Errorf(api.Error_OVERLOADED, "the link to node %d is full; slow down and try again", l.node)
 		refusal.RetryAfterMs = uint32(drain.LargeWriteWait.Milliseconds())
 		return 0, refusal

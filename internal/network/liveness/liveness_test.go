@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -34,6 +35,8 @@ func (n *node) Send(_ api.NodeID, heartbeat *wire.PeerHeartbeat) {
 
 func (n *node) Changed(id api.NodeID, peer Peer) { n.peers[id] = peer }
 func (n *node) Sync(done func(time.Duration))    { n.syncs = append(n.syncs, done) }
+
+func (n *node) Causes() *cause.Counter { return nil }
 
 func (n *node) Stolen() int64 { return 0 }
 

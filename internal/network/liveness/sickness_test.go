@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -54,6 +55,8 @@ func (w *ward) after(d time.Duration, f func()) { w.events[w.now+d] = append(w.e
 func (p *patient) Changed(api.NodeID, Peer) {}
 
 func (p *patient) Retransmissions() int64 { return 1 + p.losses }
+
+func (p *patient) Causes() *cause.Counter { return nil }
 
 func (p *patient) Stolen() int64 { return 1 + p.stolen }
 

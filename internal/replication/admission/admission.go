@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 const (
@@ -189,17 +190,23 @@ type Arrival struct {
 	Light func() bool
 }
 
+// Refusal says why a request is not taken.
+type Refusal struct {
+	Why cause.Shortage
+	// Chance is for telling the client when to try again.
+	Chance *rand.Rand
+}
+
 // Admit decides whether to take a request, which must then be passed to Done. It runs off the lane.
-// A refusal comes with a source of chance, from which to tell the client when to try again.
-func (c *Controller) Admit(a Arrival) (admitted bool, chance *rand.Rand) {
-	if share := c.refusedShare(a); share > 0 {
-		chance = rand.New(rand.NewPCG(c.drawn.Add(1), c.seed))
+func (c *Controller) Admit(a Arrival) (admitted bool, refusal Refusal) {
+	if share, why := c.refusedShare(a); share > 0 {
+		chance := rand.New(rand.NewPCG(c.drawn.Add(1), c.seed))
 		if chance.IntN(whole) < share {
-			return false, chance
+			return false, Refusal{why, chance}
 		}
 	}
 	c.open.Add(1)
-	return true, nil
+	return true, Refusal{}
 }
 
 // Done says that a request which was admitted has been answered.
@@ -208,20 +215,27 @@ func (c *Controller) Done() { c.open.Add(-1) }
 // Open returns how many requests are admitted and not yet answered.
 func (c *Controller) Open() int { return int(c.open.Load()) }
 
-func (c *Controller) refusedShare(a Arrival) int {
+func (c *Controller) refusedShare(a Arrival) (int, cause.Shortage) {
 	kind, few := &c.lookups, lookupsQueued*fewOpen
 	if a.Write {
 		kind, few = &c.writes, fewOpen
 	}
 	kind.arrived.Add(1)
-	share, queued := max(int(kind.refused.Load()), int(a.EngineBehind*whole)), a.Backlog > int(kind.backlog.Load())
+	forEngine := int(a.EngineBehind * whole)
+	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load())
 	switch {
-	case a.Backlog > fullBacklog, a.Backlog > maxBacklog && !a.Light(), a.Write && a.LogBacklog > maxLogBacklog, a.EngineBehind >= 1:
-		return whole
+	case a.Backlog > fullBacklog, a.Backlog > maxBacklog && !a.Light():
+		return whole, cause.LaneQueue
+	case a.Write && a.LogBacklog > maxLogBacklog:
+		return whole, cause.LogBacklog
+	case a.EngineBehind >= 1:
+		return whole, cause.EngineBehind
 	case c.Open() <= few, share == 0 && !queued, a.Light():
-		return 0
+		return 0, cause.LaneBusy
 	case queued:
-		return whole
+		return whole, cause.LaneQueue
+	case share == forEngine:
+		return share, cause.EngineBehind
 	}
-	return share
+	return share, cause.LaneBusy
 }

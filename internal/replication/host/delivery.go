@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -115,6 +116,7 @@ func (p *part) chargeAnswers() {
 		if memory := new(p.to.host.cfg.Memory.For(quota.Account(*e.Account))); memory.Grow(e.SizeVT()) {
 			p.held = append(p.held, memory)
 		} else {
+			p.to.lane.Causes().Refuse(cause.Unknown, cause.CallerMemory)
 			e.Body = noRoomFor(e)
 		}
 	}

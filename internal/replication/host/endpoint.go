@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -226,6 +227,7 @@ func (p *endpoint) meter(to api.NodeID, answer *wire.Envelope, account uint64) {
 	switch size := answer.SizeVT(); {
 	case size <= smallBytes:
 	case p.queued(to) > fullLinkBytes:
+		p.lane.Causes().Refuse(cause.Unknown, cause.LinkFull)
 		answer.Body = noRoomFor(answer)
 	default:
 		answer.Account = new(account)
@@ -247,7 +249,7 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		}
 		p.Send(from, answer)
 	})
-	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory
+	req.Call, req.CallerChecks, req.Memory, req.Causes = e.Call, e.CallerChecks, p.host.cfg.Memory, p.lane.Causes()
 	if req.Account == 0 || req.Reserve(p.lane.Rand(), e.SizeVT()) {
 		p.serve(e.ToShard, req)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -42,9 +43,11 @@ func (w *worker) serveInTime(id api.ShardID, r *shard.Request) {
 // serveInTurn lets go of the request once that is served or refused, or the timers would keep its bytes alive.
 func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 	turns, write := &w.host.largeWrites, &admission.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
+	since := w.lane.Now()
 	begin := func() {
 		if waiting := r; waiting != nil {
 			r = nil
+			w.lane.Causes().Wait(cause.Write, cause.LargeWrites, w.lane.Now()-since)
 			end := sync.OnceFunc(func() { w.endTurn(write, w.lane.Now()+turnAwaitsLog) })
 			waiting.BeforeAnswer(end)
 			w.lane.After(turnAwaitsAnswer, end)
@@ -55,7 +58,7 @@ func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 		if waiting := r; waiting != nil {
 			r = nil
 			turns.End(write)
-			waiting.Fail(shard.Overloaded(w.lane.Rand(), "node %d has too many large writes", w.host.cfg.Node))
+			waiting.Fail(shard.Overloaded(w.lane, cause.Write, cause.LargeWrites, "node %d has too many large writes", w.host.cfg.Node))
 		}
 	})
 	write.Begin = func() { w.lane.Post(begin) }

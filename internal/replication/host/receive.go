@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -34,6 +35,7 @@ const (
 func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	w := h.workerOf(id)
 	if w.hangs() && req.NextHop == 0 {
+		w.lane.Causes().Refuse(req.Class(), cause.DiskStuck)
 		respond(&wire.Reply{Error: h.tryElsewhere()})
 		return
 	}
@@ -46,7 +48,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		return
 	}
 	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), w.countOpen(req, respond))
-	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
+	r.Cancelled, r.Memory, r.Causes = cancelled, h.cfg.Memory, w.lane.Causes()
 	serve := func() {
 		w.lane.Foreground(req.Account)
 		if req.NextHop != 0 {
@@ -87,7 +89,8 @@ func (w *worker) hangs() bool {
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
 	if w.host.linkWait(req.NextHop) > drain.LargeWriteWait && (req.Writes() || req.Bulk()) && req.SizeVT() > drain.LargeWriteBytes {
-		return shard.Overloaded(rand.New(rand.NewPCG(req.Account, w.host.refused.Load())), "the link from node %d to node %d is full", cfg.Node, req.NextHop)
+		by := offLane{w.lane.Causes(), rand.New(rand.NewPCG(req.Account, w.host.refused.Load()))}
+		return shard.Overloaded(by, req.Class(), cause.LinkFull, "the link from node %d to node %d is full", cfg.Node, req.NextHop)
 	}
 	w.accounts.Arrived(req.Account)
 	arrival := admission.Arrival{
@@ -97,12 +100,21 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 	if arrival.Write {
 		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()
 	}
-	admitted, chance := w.admission.Admit(arrival)
+	admitted, refusal := w.admission.Admit(arrival)
 	if admitted {
 		return nil
 	}
-	return shard.Overloaded(chance, "node %d is overloaded", cfg.Node)
+	return shard.Overloaded(offLane{w.lane.Causes(), refusal.Chance}, req.Class(), refusal.Why, "node %d is overloaded", cfg.Node)
 }
+
+// offLane refuses for a lane from another goroutine, which must not draw on the lane's own randomness.
+type offLane struct {
+	causes *cause.Counter
+	chance *rand.Rand
+}
+
+func (o offLane) Causes() *cause.Counter { return o.causes }
+func (o offLane) Rand() *rand.Rand       { return o.chance }
 
 // Receive takes a frame from a peer, and keeps it.
 func (h *Host) Receive(from api.NodeID, data []byte) error { return h.ReceiveOn(0, from, data) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func (t *term) stepDownUnlessConfirmed() {
 	case t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= t.confirmRound }):
 		t.confirmBy = 0
 	case now >= t.confirmBy:
-		t.r.stepDown()
+		t.r.stepDown(cause.StepDownUnconfirmed)
 	default:
 		t.wantRound()
 	}

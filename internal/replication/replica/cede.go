@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 // leastCededLoad is in requests and commands a second. To hand over a shard with less would relieve nobody.
@@ -28,7 +29,7 @@ func (s *Set) Cede(farBehind bool) bool {
 	}
 	for _, t := range busy {
 		if to := t.successorAtEase(); to != nil {
-			t.handOver(s.Lane.Now(), to)
+			t.handOver(s.Lane.Now(), to, cause.HandOverLaneBusy)
 			return true
 		}
 	}

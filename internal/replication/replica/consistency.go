@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -36,7 +37,7 @@ func (t *term) ProposeCheck(command *wire.CheckCommand, applied func()) {
 
 func (t *term) LeadFrom(voter *api.Member) bool {
 	if voter.Replica != t.r.id {
-		t.handOver(t.Now(), voter)
+		t.handOver(t.Now(), voter, cause.HandOverCheck)
 		return false
 	}
 	t.handOverAt = t.Now() + settleTime

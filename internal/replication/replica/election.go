@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -69,6 +70,8 @@ type election struct {
 	probing bool
 	// The last hand-over that this replica has seen.
 	succession succession
+	// vacancy is why this replica would have won, if it did so now without a hand-over.
+	vacancy cause.LeaderChange
 }
 
 type succession struct {
@@ -320,6 +323,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
 		r.succession.until, r.voteTime = 0, 0
+		r.vacancy = cause.ElectedLeaderLeft
 		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
 		term := r.raftTerm()
 		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
@@ -331,11 +335,20 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	}
 }
 
+// whyElected is asked as this replica's term begins.
+func (r *replica) whyElected() cause.LeaderChange {
+	if r.succession.to == r.id && r.succession.term == r.raftTerm() {
+		return cause.ElectedByHandOver
+	}
+	return r.vacancy
+}
+
 func (r *replica) peerDown(node api.NodeID) {
 	r.succession.until = 0
 	if r.term != nil {
 		r.term.peerDown(node)
 	} else if r.leader != 0 && r.nodeOf(r.leader) == node {
+		r.vacancy = cause.ElectedLeaderDown
 		r.leaderLost(stagger)
 	}
 }
@@ -384,7 +397,11 @@ func (r *replica) tickFollower(now time.Duration) {
 		if now >= max(r.campaignAt, r.succession.until) && len(r.syncing) == 0 {
 			r.campaign()
 		}
-	case now > r.leaderDueAt() || r.set.Peer(r.nodeOf(r.leader)).Down:
+	case r.set.Peer(r.nodeOf(r.leader)).Down:
+		r.vacancy = cause.ElectedLeaderDown
+		r.leaderLost(stagger)
+	case now > r.leaderDueAt():
+		r.vacancy = cause.ElectedLeaderSilent
 		r.leaderLost(stagger)
 	}
 }
@@ -432,10 +449,11 @@ func (r *replica) timeVote() {
 }
 
 // stepDown makes a leader a follower in the same term.
-func (r *replica) stepDown() {
+func (r *replica) stepDown(why cause.LeaderChange) {
 	r.step(quorumCheck())
 	r.step(quorumCheck())
 	if r.raft.BasicStatus().RaftState != raft.StateLeader {
+		r.set.Lane.Causes().Change(why)
 		r.endTerm()
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -40,13 +41,13 @@ func bringsWrites(req *wire.Request) bool {
 func (t *term) refuseWrite(req *shard.Request) *api.Error {
 	switch {
 	case t.snapshots.HoldsWrites():
-		return shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard)
+		return shard.Overloaded(t, req.Class(), cause.SnapshotBehind, "shard %d is written faster than one of its replicas can be copied", t.r.shard)
 	case t.unapplied.Bytes() > fewUnappliedBytes && t.unapplied.Wait(t) > min((req.Deadline-t.Now())/2, maxCommitWait):
-		return shard.Overloaded(t.Rand(), "shard %d is written faster than it can be replicated", t.r.shard)
+		return shard.Overloaded(t, req.Class(), cause.FollowersBehind, "shard %d is written faster than it can be replicated", t.r.shard)
 	case t.r.set.LinksWereFull() && !t.linksHaveRoom(req):
-		return shard.Overloaded(t.Rand(), "node %d is written faster than it can send to its peers", t.r.set.Self)
+		return shard.Overloaded(t, req.Class(), cause.LinkFull, "node %d is written faster than it can send to its peers", t.r.set.Self)
 	case req.GetTransact() != nil && t.r.set.LinksWereFull() && t.r.set.transacting.Wait(t) > maxTransactWait && isLarge(req):
-		return shard.Overloaded(t.Rand(), "node %d is sent transactions faster than its links can carry them", t.r.set.Self)
+		return shard.Overloaded(t, req.Class(), cause.LinkTransactions, "node %d is sent transactions faster than its links can carry them", t.r.set.Self)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -74,7 +75,8 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if req.Priority() == wire.Urgent {
 		q, offload = &s.prefetcher.urgent, (*sched.Lane).OffloadUrgent
 	}
-	q.waiting = append(q.waiting, prefetch{req, s.Lane.Now(), func() {
+	since := s.Lane.Now()
+	q.waiting = append(q.waiting, prefetch{req, since, func() {
 		if req.Answered() {
 			return
 		}
@@ -83,6 +85,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 		offload(s.Lane, func() { read(reads) }, func() {
 			q.running--
 			if !req.Answered() {
+				s.Lane.Causes().Wait(req.Class(), cause.DiskReads, s.Lane.Now()-since)
 				req.Prefetched = reads
 				reads.Use(func() { r.serve(req) })
 			}

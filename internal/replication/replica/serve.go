@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/sys/warm"
@@ -41,7 +42,7 @@ type callID struct {
 
 type parked struct {
 	*shard.Request
-	until time.Duration
+	since, until time.Duration
 }
 
 // Serve takes a request for a shard.
@@ -85,7 +86,7 @@ func (r *replica) serve(req *shard.Request) {
 		return
 	}
 	if !r.takePlace(req) {
-		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
+		req.Fail(shard.Overloaded(r.set.Lane, req.Class(), cause.ShardRequests, "shard %d has too many requests waiting", r.shard))
 		return
 	}
 	if r.term == nil {
@@ -116,7 +117,7 @@ func (r *replica) serve(req *shard.Request) {
 	case r.leader != 0 && r.leader != r.id:
 		req.Fail(notLeader(r.shard, req.Leader))
 	default:
-		r.parked = append(r.parked, parked{req, min(req.Deadline, r.set.Lane.Now()+maxPark)})
+		r.parked = append(r.parked, parked{req, r.set.Lane.Now(), min(req.Deadline, r.set.Lane.Now()+maxPark)})
 	}
 	r.expireSoon(req, r.set.Lane.Now())
 }
@@ -158,6 +159,7 @@ func (r *replica) releaseParked() {
 	r.parked = nil
 	for _, p := range waiting {
 		if !p.Answered() {
+			r.set.Lane.Causes().Wait(p.Class(), cause.NoLeader, r.set.Lane.Now()-p.since)
 			r.serve(p.Request)
 		}
 	}
@@ -248,6 +250,8 @@ func (r *replica) expireRequests(now time.Duration) {
 	r.sweep()
 	for _, p := range r.parked {
 		if now >= p.until {
+			r.set.Lane.Causes().Wait(p.Class(), cause.NoLeader, now-p.since)
+			r.set.Lane.Causes().Refuse(p.Class(), cause.NoLeader)
 			p.Fail(notLeader(r.shard, 0))
 		}
 	}
@@ -266,8 +270,11 @@ func (r *replica) expireSoon(req *shard.Request, now time.Duration) {
 		return
 	}
 	r.set.Lane.After(req.Deadline-now, func() {
+		if req.Answered() {
+			return
+		}
+		r.set.Lane.Causes().Refuse(req.Class(), cause.TimedOut)
 		switch {
-		case req.Answered():
 		case req.Proposed:
 			req.Fail(outcomeUnknown(r.shard))
 		case req.Late != nil:
@@ -410,3 +417,5 @@ type told struct {
 	envelope wire.Envelope
 	body     wire.Envelope_Request
 }
+
+func (e env) Causes() *cause.Counter { return e.r.set.Lane.Causes() }

@@ -1,12 +1,19 @@
 package replica
 
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
+)
+
 // maxSpareWaiters is more than a lane has submissions in flight, unless its disk stalls.
 const maxSpareWaiters = 16
 
 // syncWaiters is what waits for one of a lane's submissions to the log. The lane uses it again once it has resumed.
 type syncWaiters struct {
-	entries []fastEntry
-	calls   []func()
+	entries     []fastEntry
+	calls       []func()
+	submittedAt time.Duration
 	// done runs on the log's syncer.
 	done func()
 }
@@ -31,6 +38,7 @@ func (s *Set) submit() {
 	switch w := s.unsynced; {
 	case len(w.entries) > 0 || len(w.calls) > 0:
 		s.unsynced = s.newSyncWaiters()
+		w.submittedAt = s.Lane.Now()
 		s.Logs.Submit(w.done)
 	case s.Logs.Pending():
 		s.Logs.Submit(nil)
@@ -40,6 +48,7 @@ func (s *Set) submit() {
 // resume takes the fast path's entries first. A replica that has left that path cannot enter it again until its
 // call has run, so it never hears of an entry from an earlier stay there.
 func (s *Set) resume(w *syncWaiters) {
+	s.Lane.Causes().Wait(cause.Replication, cause.LogSync, s.Lane.Now()-w.submittedAt)
 	for _, e := range w.entries {
 		e.synced()
 		s.Lane.Yield()

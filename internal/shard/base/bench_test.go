@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -241,3 +242,5 @@ func (s *benchShard) reportReads(records int) {
 	}
 	s.b.ReportMetric(float64(cpuTime()-start)/reads, "read-ns")
 }
+
+func (*benchShard) Causes() *cause.Counter { return nil }

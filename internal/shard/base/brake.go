@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func (p *parent) brake() *api.Error {
 	for _, c := range p.paces {
 		left := c.brakeEnds - l.term.Now()
 		if left > 0 && float64(l.state.Lsn-c.brakeFrom) > c.allowed*(brakeLasts-left).Seconds() {
-			return shard.Overloaded(l.term.Rand(), "shard %d is being split or merged, and its copy cannot keep up with its writes", l.id)
+			return shard.Overloaded(l.term, cause.Write, cause.SplitBehind, "shard %d is being split or merged, and its copy cannot keep up with its writes", l.id)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -78,6 +79,7 @@ func (d *fullDisks) refusal(full *wire.FullDisk) *api.Error {
 	if l.capturesOldRecords() {
 		remedy = "end the table's change feed, which keeps even deleted records; then " + remedy
 	}
+	l.term.Causes().Refuse(cause.Write, cause.DiskFull)
 	err := api.Errorf(api.Error_OVERLOADED, "the disk of node %s is full, so nothing was written; reads go on. To make room, %s, or add disk or nodes",
 		l.term.View().Node(full.Node).GetName(), remedy)
 	err.RetryAfterMs = 1000 + l.term.Rand().Uint32N(1000)

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -207,7 +208,7 @@ func (l *leader) lineTooLong(w *write) *api.Error {
 	// Writes that cannot overlap take a commit each, so even a short line may be too long for this one.
 	late := isWrite && waiters > minPacedPlace && time.Duration(waiters)*first.turnGap > max(w.req.Deadline-w.waitingSince, 0)/2
 	if late || waiters > maxWaiters || waiters > minWaiters && isWrite && w.waitingSince-first.waitingSince > maxLatchWait {
-		return shard.Overloaded(l.term.Rand(), "one record of table %q is written faster than it can be", l.table.Name)
+		return shard.Overloaded(l.term, cause.Write, cause.RecordBusy, "one record of table %q is written faster than it can be", l.table.Name)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -59,7 +60,9 @@ func (t *throttle) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
 		return 0, t.indexIsSlow()
 	}
-	return min(backlog, refuseAll) / 20, nil
+	wait := min(backlog, refuseAll) / 20
+	l.term.Causes().Wait(cause.Write, cause.IndexBehind, wait)
+	return wait, nil
 }
 
 // largestEntryOf passes record.MaxBytes only for a record of very many tiny values, which takes more than it counts for.
@@ -80,5 +83,5 @@ func (t *throttle) backlogOf(f *feed) time.Duration {
 
 func (t *throttle) indexIsSlow() *api.Error {
 	l := t.leader
-	return shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
+	return shard.Overloaded(l.term, cause.Write, cause.IndexBehind, "an index of table %q cannot keep up with writes like this one", l.table.Name)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -57,6 +58,7 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 		r.Fail(api.Errorf(api.Error_INVALID, "progress needs a table that has a change feed, or none"))
 		return
 	case l.noting[by] >= maxNoted:
+		r.Causes.Refuse(cause.Maintenance, cause.ShardRequests)
 		r.Fail(api.Errorf(api.Error_OVERLOADED, "too many notes of progress are being logged for this table"))
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -275,3 +276,5 @@ func (*benchShard) Share(_ *shard.Request, work func())       { work() }
 func (*benchShard) Background(job func(finish func()))        { job(func() {}) }
 func (*benchShard) Hurry()                                    {}
 func (*benchShard) Spare() float64                            { return 1 }
+
+func (*benchShard) Causes() *cause.Counter { return nil }

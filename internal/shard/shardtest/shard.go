@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -482,3 +483,5 @@ func (t *term) ReadAside(read func(kv.Reader), done func()) {
 	read(t.leader.space)
 	t.After(0, func() { t.queueIfLeading(&Step{Kind: Aside, take: done}) })
 }
+
+func (*env) Causes() *cause.Counter { return nil }

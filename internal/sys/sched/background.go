@@ -3,6 +3,7 @@ package sched
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
@@ -82,11 +83,28 @@ func (l *Lane) CountClients(open int) {
 	l.open += (float64(open) - l.open) * countWeight
 	if now := l.Now(); now > l.countedAt {
 		l.rate += (float64(l.arrived)/(now-l.countedAt).Seconds() - l.rate) * countWeight
+		l.countWaitingJobs(now - l.countedAt)
 		l.arrived, l.countedAt = 0, now
 	}
 	l.adjustAllowance()
 	l.startBackground()
 	l.startBuilds()
+}
+
+// countWaitingJobs counts the waits of bulk jobs while they last, since a job that is held may never start.
+func (l *Lane) countWaitingJobs(passed time.Duration) {
+	count := func(q *jobs, class cause.Class) {
+		why := cause.Pacing
+		if l.steady.held {
+			why = cause.EngineBehind
+		} else if q.held {
+			why = cause.LaneBusy
+		}
+		l.causes.Waits(class, why, len(q.waiting), passed)
+	}
+	count(&l.background, cause.Maintenance)
+	count(&l.steady, cause.Copy)
+	count(&l.builds, cause.Bulk)
 }
 
 // leftOver returns how much the lane has for background work. At 1 it runs a job all the time.

@@ -3,6 +3,8 @@ package sched
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 // Most of an overloaded node's queue is not in a lane's inbox. It is in the sockets,
@@ -72,6 +74,7 @@ func (l *Lane) probe() {
 				l.standing = late
 			}
 			l.probes.add(late, 1)
+			l.causes.Wait(cause.Unknown, cause.LaneLate, late)
 			l.probe()
 		})
 	}

@@ -15,6 +15,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 // Clock tells the time.
@@ -25,7 +27,7 @@ type Clock interface {
 	Wall() time.Time
 }
 
-// Lane is one event loop. Only Post, PostUrgent, Backlog and Delay may be called from outside it.
+// Lane is one event loop. Only Post, PostUrgent, Backlog, Delay and Causes may be called from outside it.
 type Lane struct {
 	Clock
 	// Vital lets this lane take its turns in the middle of the long turns of others on its loop.
@@ -52,6 +54,7 @@ type Lane struct {
 	timerN uint64
 	pacer
 	delays
+	causes cause.Counter
 }
 
 // Owner sends and stores what a lane's events have produced.
@@ -64,7 +67,8 @@ type Owner interface {
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
 	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner}
-	l.Reads, l.Writes = Share{lane: l, post: l.PostUrgent, limit: readTime}, Share{lane: l, post: l.Post, limit: writeTime}
+	l.Reads = Share{lane: l, post: l.PostUrgent, limit: readTime, class: cause.Lookup}
+	l.Writes = Share{lane: l, post: l.Post, limit: writeTime, class: cause.Write}
 	l.publishTimers()
 	p.lanes = append(p.lanes, l)
 	return l
@@ -72,6 +76,9 @@ func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lan
 
 // Rand returns the lane's seeded randomness.
 func (l *Lane) Rand() *rand.Rand { return l.rand }
+
+// Causes counts the refusals, waits and changes of leader on the lane.
+func (l *Lane) Causes() *cause.Counter { return &l.causes }
 
 // Jitter returns a duration in [d, 2d).
 func (l *Lane) Jitter(d time.Duration) time.Duration {
@@ -123,6 +130,7 @@ func (l *Lane) Turn() bool {
 	now := l.Now()
 	l.yieldAt = now + time.Duration(l.loop.slice.Load())
 	l.posts.add((now-since)/2, len(events))
+	l.causes.Waits(cause.Unknown, cause.LaneQueue, len(events), (now-since)/2)
 	for _, f := range events {
 		f()
 		l.Yield()
@@ -160,8 +168,9 @@ func (l *Lane) runUrgent() bool {
 	if l.urgent.length.Load() == 0 || l.loop.Postpone != nil && l.loop.Postpone() {
 		return false
 	}
-	events, _ := l.urgent.take()
+	events, since := l.urgent.take()
 	began := l.Now()
+	l.causes.Waits(cause.Lookup, cause.LaneQueue, len(events), (began-since)/2)
 	for _, f := range events {
 		f()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
@@ -37,6 +38,7 @@ type Share struct {
 	Blocked func(link uint32) bool
 
 	lane         *Lane
+	class        cause.Class
 	post         func(func())
 	limit, spent time.Duration
 	// A job has been running since began. One that it starts is part of it.
@@ -136,6 +138,7 @@ func (s *Share) drain() {
 			return
 		}
 		job := fifo.Pop(&f.jobs)
+		s.lane.causes.Wait(s.class, cause.FairShare, s.lane.Now()-job.since)
 		s.clock, f.behind = max(s.clock, f.used), len(f.jobs) > 0
 		f.used += s.run(job.Run)
 	}

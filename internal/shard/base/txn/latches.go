@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (b *branch) latchNext() {
 		b.vote.Contended = b.vote.Contended || ahead != nil
 		// With two ahead of it, this shard had better be the transaction's home.
 		if b.step.MayMove && ahead != nil && ahead.Before() != nil || outcome != locks.Held && b.lineTooLong(g) {
-			busy := shard.Overloaded(b.owner.term.Rand(), "its record is wanted more often than it can be had")
+			busy := shard.Overloaded(b.owner.term, cause.Write, cause.RecordBusy, "its record is wanted more often than it can be had")
 			b.end(nil, busy.Because(api.Error_RECORD_BUSY).OfPart(int(part.Item)))
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func (p *Participant) step(req *shard.Request, step *wire.TxnStep, as role, answ
 		return
 	case b != nil:
 	case len(p.branches) >= maxBranches:
-		answer(nil, shard.Overloaded(p.term.Rand(), "a shard has too many transactions under way"))
+		answer(nil, shard.Overloaded(p.term, cause.Write, cause.ShardTransactions, "a shard has too many transactions under way"))
 		return
 	default:
 		b = p.newBranch(step, req.CatalogVersion)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -69,7 +70,7 @@ func chunkShare(spare float64, sources int, resharding bool) float64 {
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
 func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	if in.pace.bytes >= maxOpenBytes {
-		req.Fail(shard.Overloaded(in.term.Rand(), "the index has yet to log the chunks that it has been sent"))
+		req.Fail(shard.Overloaded(in.term, cause.Bulk, cause.IndexBehind, "the index has yet to log the chunks that it has been sent"))
 		return
 	}
 	size := chunk.UnpackedSize()

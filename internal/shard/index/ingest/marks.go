@@ -23,7 +23,7 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 	case mark.Committed != 0 && mark.Committed <= s.visible && mark.Timeline == s.timeline:
 		// Its change has done the job. In another timeline that LSN may be of a change that a restore has lost.
 	case in.marks.Count() >= state.MaxIntents:
-		req.Fail(in.state.TooManyIntents(in.term.Rand()))
+		req.Fail(in.state.TooManyIntents(in.term))
 		return
 	default:
 		s.stir()

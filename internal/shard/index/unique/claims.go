@@ -73,7 +73,7 @@ func (c *Claims) place(req *shard.Request, claim *wire.Intent, pausesLeft int) {
 		// It answers no more lookups, so it need not know the holders. Nor could it judge a rival, once that one's source has let the build go.
 		req.Reply(&wire.Reply{})
 	case c.state.Claims() >= state.MaxIntents:
-		req.Fail(c.state.TooManyIntents(c.env.Rand()))
+		req.Fail(c.state.TooManyIntents(c.env))
 	case c.refusesAll() && (c.state.Redundant(c.env.View()) || c.isOnlyLeaving()):
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
 	case c.refusesAll() && pausesLeft > 0 && c.mayBeReady():

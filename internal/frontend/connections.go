@@ -50,6 +50,9 @@ func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quo
 	if !conn.Stranger() {
 		conn.Carry(account)
 	}
+	if !account.IsKey() {
+		s.noteCaller(ctx, account, conn)
+	}
 	return account, nil
 }
 
@@ -95,5 +98,6 @@ func (s *Server) sweep(ctx context.Context) {
 			s.connections.CloseOf(hoarders)
 		}
 		s.throttle.Tick(time.Now())
+		s.callers.Sweep(time.Now())
 	})
 }

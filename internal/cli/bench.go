@@ -98,13 +98,36 @@ func failoverCommand() *cobra.Command {
 
 func worstHourCommand() *cobra.Command {
 	var h bench.Hour
-	s := newScenario("worst-hour", "Run Quillmart's peak on your cluster, and build by_status, while you cause faults")
-	s.options.Rate, s.options.Duration = 200_000, 10*time.Minute
-	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.WorstHour(ctx, h) })
+	s := newScenario("worst-hour", "Build by_status under load while nodes and a zone fail; with --addr, you cause the faults")
+	s.options.Rate, s.options.Duration, s.cluster.Nodes = bench.HourRate, 10*time.Minute, bench.HourNodes
+	s.options.GeneratorCPUs = bench.LeanGeneratorCPUs(bench.HourNodes)
+	var holders int
+	cmd := s.bind(func(cmd *cobra.Command) error {
+		given := cmd.Flags().Changed
+		if len(s.cluster.Addresses) == 0 {
+			if given("build-at") || given("lost") || given("fault-at") {
+				return errors.New("--build-at, --lost and --fault-at need --addr")
+			}
+			if !given("mix") {
+				queryByStatus(&s.options)
+			}
+			return bench.RunLocalHour(cmd.Context(), s.options, s.cluster, holders, cmd.OutOrStdout(), cmd.ErrOrStderr())
+		}
+		if given("token-holders") {
+			return errors.New("--token-holders does not go with --addr")
+		}
+		if !given("rate") {
+			s.options.Rate = 200_000
+		}
+		return bench.Run(cmd.Context(), s.options, s.cluster, cmd.OutOrStdout(), cmd.ErrOrStderr(),
+			func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.WorstHour(ctx, h) })
+	})
 	flags := cmd.Flags()
-	flags.DurationVar(&h.BuildAt, "build-at", 20*time.Second, "when the build begins, from the start of the measured time")
-	flags.StringSliceVar(&h.Dying, "lost", nil, "the names of the nodes that you will kill")
-	flags.DurationVar(&h.DeathAt, "fault-at", time.Minute, "when you will kill them, from the start of the measured time")
+	flags.Lookup("rate").Usage += "; with --addr the default is 200000"
+	flags.IntVar(&holders, "token-holders", 5000, "without --addr: users who write and then query with their token, once a second")
+	flags.DurationVar(&h.BuildAt, "build-at", 20*time.Second, "with --addr: when the build begins, from the start of the measured time")
+	flags.StringSliceVar(&h.Dying, "lost", nil, "with --addr: the names of the nodes that you will kill")
+	flags.DurationVar(&h.DeathAt, "fault-at", time.Minute, "with --addr: when you will kill them, from the start of the measured time")
 	return cmd
 }
 
@@ -122,13 +145,18 @@ func slowCommand() *cobra.Command {
 	return cmd
 }
 
+// queryByStatus turns 2% of the usual mix from merchants' pages to that of status=open.
+func queryByStatus(o *bench.Options) {
+	o.Mix[report.List] -= 2
+	o.Mix[report.StatusList] = 2
+}
+
 func hotCommand() *cobra.Command {
 	s := newScenario("hot", "Run the mix with a giant merchant, and with by_status, with spreading off and then on")
 	s.options.Duration = time.Minute             // The rows from before the spread take about half of that to be closed.
 	s.options.Rate, s.options.Warmup = 30_000, 0 // the value turns hot as measuring starts
 	s.options.Size.Orders = 150_000              // with more, the build would spread the value before it is hot
-	s.options.Mix[report.List] -= 2
-	s.options.Mix[report.StatusList] = 2
+	queryByStatus(&s.options)
 	var runs []string
 	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Hot(ctx, runs) })
 	cmd.Flags().StringSliceVar(&runs, "runs", []string{"giant", "off", "on"}, "which runs to make")

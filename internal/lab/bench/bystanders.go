@@ -26,24 +26,38 @@ type routes struct {
 	email, merchant  *schema.Index
 }
 
+func newRoutes(view *topology.View) *routes {
+	r := &routes{lost: map[api.ShardID]bool{}, accounts: view.TableNamed(quillmart.Accounts), orders: view.TableNamed(quillmart.Orders)}
+	r.emails, r.listings = topology.IndexNamed(r.accounts, quillmart.ByEmail), topology.IndexNamed(r.orders, quillmart.OpenByMerchant)
+	r.email, r.merchant = schema.NewIndex(r.accounts, r.emails.Definition), schema.NewIndex(r.orders, r.listings.Definition)
+	return r
+}
+
+// survey returns the catalog, and who leads what.
+func (c *Cluster) survey(ctx context.Context) (view *topology.View, status *api.StatusReply, err error) {
+	err = quillmart.Persist(ctx, func() error {
+		catalog, err := c.client.Catalog(ctx)
+		if err != nil {
+			return err
+		}
+		view = new(topology.View).Apply(catalog)
+		status, err = c.client.Status(ctx, &api.StatusRequest{})
+		return err
+	})
+	return view, status, err
+}
+
 func (b *bystanders) learn(ctx context.Context, c *Cluster, names []string) error {
-	catalog, err := c.client.Catalog(ctx)
+	view, status, err := c.survey(ctx)
 	if err != nil {
 		return err
 	}
-	status, err := c.client.Status(ctx, &api.StatusRequest{})
-	if err != nil {
-		return err
-	}
-	view := new(topology.View).Apply(catalog)
 	for _, name := range names {
 		if !slices.ContainsFunc(view.Nodes(), func(n *api.Node) bool { return n.Name == name }) {
 			return fmt.Errorf("no node is named %q", name)
 		}
 	}
-	r := &routes{lost: map[api.ShardID]bool{}, accounts: view.TableNamed(quillmart.Accounts), orders: view.TableNamed(quillmart.Orders)}
-	r.emails, r.listings = topology.IndexNamed(r.accounts, quillmart.ByEmail), topology.IndexNamed(r.orders, quillmart.OpenByMerchant)
-	r.email, r.merchant = schema.NewIndex(r.accounts, r.emails.Definition), schema.NewIndex(r.orders, r.listings.Definition)
+	r := newRoutes(view)
 	for _, s := range status.Shards {
 		r.lost[s.Shard.Id] = slices.Contains(names, view.Node(s.Leader).GetName())
 	}
@@ -62,8 +76,12 @@ func (b *bystanders) List(merchant, order int64) bool {
 }
 
 func (r *routes) lostValue(index *api.Index, compiled *schema.Index, v record.Value) bool {
+	return r.lost[valueShard(index, compiled, v)]
+}
+
+func valueShard(index *api.Index, compiled *schema.Index, v record.Value) api.ShardID {
 	value, _ := compiled.Value(record.Doc{}.With(index.Definition.Partition[0], v)) // it is the one field
-	return r.lost[schema.BucketShard(index.Ranges, value, 0)]
+	return schema.BucketShard(index.Ranges, value, 0)
 }
 
 func (r *routes) lostRecord(table *api.Table, id int64) bool {

@@ -55,6 +55,7 @@ type ClusterOptions struct {
 	Binary string `json:"-"`
 
 	beforeStart func(node int) error
+	zones       int
 }
 
 // ClusterDefaults returns the cluster of docs/workloads.md.
@@ -199,7 +200,7 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 		c.NodeFlags = append([]string{fmt.Sprintf("--memory=%d", c.nodeMemory())}, c.NodeFlags...)
 	}
 	c.local, err = local.Start(ctx, local.Config{
-		Binary: c.Binary, Nodes: c.Nodes, Dir: dir, TLS: c.TLS, CPUs: cpus, OwnCPUs: !c.ShareCPUs,
+		Binary: c.Binary, Nodes: c.Nodes, Zones: c.zones, Dir: dir, TLS: c.TLS, CPUs: cpus, OwnCPUs: !c.ShareCPUs,
 		Cap:         local.Cap{Cgroup: c.Cgroup, Bytes: c.MemoryCap},
 		Args:        func(int) []string { return c.NodeFlags },
 		BeforeStart: c.beforeStart,

@@ -27,6 +27,17 @@ func defaultGeneratorCPUs(all int) int {
 	return all - defaultNodes*int(math.Round(float64(all)*2/3/defaultNodes))
 }
 
+// LeanGeneratorCPUs is for many nodes at a rate that an eighth of the CPUs can send. The nodes get as many as they can
+// divide evenly. If that is not two each, they share all the rest.
+func LeanGeneratorCPUs(nodes int) int {
+	all := len(affinity.Usable())
+	least := all / minDividedCPUs
+	if each := (all - least) / max(nodes, 1); each >= 2 {
+		return all - nodes*each
+	}
+	return least
+}
+
 // DivideCPUs sets the generator's CPUs aside, and returns the rest, to which servers that are
 // started on this machine must be kept. It returns none if they may use any. It precedes DialFloor and Prepare.
 func (r *Runner) DivideCPUs() (servers []int, err error) {

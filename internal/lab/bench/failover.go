@@ -26,6 +26,11 @@ const (
 // A client writes, and at once queries with its token.
 var tokenHolders = traffic.Mix{report.Create: 1, report.Close: 1, report.TokenList: 2}
 
+// withTokenHolders has each holder write and query once a second, or less often if that would be over half of the load.
+func withTokenHolders(mix traffic.Mix, holders int, rate float64) traffic.Mix {
+	return mix.Blend(tokenHolders, min(2*float64(holders)/rate, 0.5))
+}
+
 // Failure describes the scenario failover.
 type Failure struct {
 	// Faults are "kill", "freeze" and "stop" (by SIGTERM), one run for each. They need a cluster of our own.
@@ -80,7 +85,7 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 	apart, victim := &bystanders{}, -1
 	var fetches [2]float64 // per second, before and after
 	t := c.even("failover", fault, rate, c.Duration)
-	t.mix, t.bystanders = c.Mix.Blend(tokenHolders, min(2*float64(f.TokenHolders)/rate, 0.5)), apart
+	t.mix, t.bystanders = withTokenHolders(c.Mix, f.TokenHolders, rate), apart
 	t.during = func(ctx context.Context, start time.Time) error {
 		at, lost, first := start.Add(f.At), f.Lost, c.metrics()
 		if c.local != nil {

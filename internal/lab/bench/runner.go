@@ -162,6 +162,8 @@ type trial struct {
 	// dying, unless nil, is that of traffic.Plan, for a node that dies at deathAt from the start.
 	dying   func(order int64) bool
 	deathAt time.Duration
+	// statusReady is that of traffic.Plan.
+	statusReady func() bool
 	// during, unless nil, runs from the start of the measured time. Its context ends with the load.
 	during func(ctx context.Context, start time.Time) error
 	// untilDone ends the load as soon as during returns.
@@ -231,6 +233,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	errs := r.generator.Run(loading, traffic.Plan{
 		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder,
 		Bystanders: t.bystanders, RoundTrip: r.roundTrip, Dying: t.dying, Death: start.Add(t.deathAt),
+		StatusReady: t.statusReady,
 	})
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, err

@@ -97,12 +97,17 @@ func (c *Cluster) sicken(ctx context.Context, injector *illness.Injector, name s
 	defer cancel()
 	victim := illness.Victim(name, len(c.local.Nodes()))
 	node := c.local.Nodes()[victim]
-	struck, err := injector.Inflict(ctx, name, illness.Node{Number: victim, PID: node.PID, Addresses: []string{node.GRPC, node.HTTP}})
+	struck, err := injector.Inflict(ctx, name, c.patient(victim))
 	if err != nil {
 		return fmt.Errorf("illness %s at %s: %w", name, node.Name, err)
 	}
 	c.logf("%s at %s is over; it met %d packets, syncs or turns", name, node.Name, struck)
 	return nil
+}
+
+func (c *Cluster) patient(number int) illness.Node {
+	node := c.local.Nodes()[number]
+	return illness.Node{Number: number, PID: node.PID, Addresses: []string{node.GRPC, node.HTTP}}
 }
 
 // slowFigures judges each illness and its recovery apart, so that good seconds of one cannot hide the other.

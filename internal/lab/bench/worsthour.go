@@ -25,8 +25,8 @@ type Hour struct {
 func (c *Cluster) WorstHour(ctx context.Context, h Hour) (*report.Result, error) {
 	const lead = notice + traffic.HoldTime
 	switch after := traffic.HoldTime + c.Timeout; {
-	case c.local != nil || len(h.Dying) == 0:
-		return nil, errors.New("worst-hour needs --addr, and in --lost the node that you will kill at --fault-at")
+	case len(h.Dying) == 0:
+		return nil, errors.New("with --addr, worst-hour needs in --lost the node that you will kill at --fault-at")
 	case h.DeathAt < lead || h.DeathAt%time.Second != 0 || h.DeathAt+after > c.Duration:
 		return nil, fmt.Errorf("--fault-at must be whole seconds from %v on, and leave %v of --duration", lead, after)
 	case h.BuildAt < 0 || h.BuildAt >= c.Duration:

@@ -68,7 +68,7 @@ func Isolate(ctx context.Context) error {
 type detour struct {
 	device  *os.File
 	illness atomic.Value // a name
-	struck  *atomic.Int64
+	struck  atomic.Int64
 	queue   chan packet
 }
 
@@ -77,7 +77,7 @@ type packet struct {
 	due   time.Time
 }
 
-func openDetour(struck *atomic.Int64) (*detour, error) {
+func openDetour() (*detour, error) {
 	if !Isolated() {
 		return nil, errors.New("this process has no network namespace of its own")
 	}
@@ -88,7 +88,7 @@ func openDetour(struck *atomic.Int64) (*detour, error) {
 	if err := configure(fd); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	return &detour{device: os.NewFile(uintptr(fd), deviceName), struck: struck, queue: make(chan packet, maxPackets)}, nil
+	return &detour{device: os.NewFile(uintptr(fd), deviceName), queue: make(chan packet, maxPackets)}, nil
 }
 
 func configure(fd int) error {
@@ -111,7 +111,7 @@ func configure(fd int) error {
 	return ip(
 		"link set lo up",
 		fmt.Sprintf("link set %s mtu %d txqueuelen %d up", deviceName, maxPacketBytes, maxPackets),
-		"route add default table 1 dev "+deviceName,
+		"route add default table 1 src 127.0.0.1 dev "+deviceName,
 		// The rule for local addresses makes room for those of divert ahead of it.
 		"rule add pref 2 lookup local",
 		"rule del pref 0",
@@ -127,8 +127,8 @@ func ip(commands ...string) error {
 	return nil
 }
 
-// divert harms a node's packets until the context ends.
-func (d *detour) divert(ctx context.Context, name string, n Node) error {
+// selectorsOf selects the packets that a node's illness harms.
+func selectorsOf(name string, n Node) []string {
 	source := sourceOf(n.Number).String()
 	selectors := []string{"from " + source}
 	if name == Cut {
@@ -142,18 +142,47 @@ func (d *detour) divert(ctx context.Context, name string, n Node) error {
 			selectors = append(selectors, "ipproto tcp sport "+port)
 		}
 	}
-	var add, remove []string
+	return selectors
+}
+
+// selectorsAround selects the packets between some nodes, and all of their packets.
+func selectorsAround(nodes []Node) (inside, all []string) {
+	for _, n := range nodes {
+		source := sourceOf(n.Number).String()
+		all = append(all, "from "+source, "to "+source)
+		for _, address := range n.Addresses {
+			_, port, _ := strings.Cut(address, ":")
+			all = append(all, "ipproto tcp sport "+port, "ipproto tcp dport "+port)
+			for _, caller := range nodes {
+				from := sourceOf(caller.Number).String()
+				inside = append(inside, "to "+from+" ipproto tcp sport "+port, "from "+from+" ipproto tcp dport "+port)
+			}
+		}
+	}
+	return inside, all
+}
+
+// divert harms the packets that are selected and not spared, until the context ends. It returns how many it met.
+func (d *detour) divert(ctx context.Context, name string, spared, selectors []string) (int64, error) {
+	var add []string
+	for _, selector := range spared {
+		add = append(add, "rule add pref 1 iif lo "+selector+" lookup local")
+	}
 	for _, selector := range selectors {
 		// "iif lo" means sent from here, so a packet that comes back from the detour does not take it again.
 		add = append(add, "rule add pref 1 iif lo "+selector+" lookup 1")
-		remove = append(remove, "rule del pref 1")
 	}
 	d.illness.Store(name)
+	d.struck.Store(0)
 	if err := ip(add...); err != nil {
-		return err
+		return 0, err
 	}
 	<-ctx.Done()
-	return ip(remove...)
+	err := ip(slices.Concat(
+		slices.Repeat([]string{"rule del pref 1 lookup 1"}, len(selectors)),
+		slices.Repeat([]string{"rule del pref 1 lookup local"}, len(spared)),
+	)...)
+	return d.struck.Load(), err
 }
 
 // receive decides each packet's fate, until the device is closed.

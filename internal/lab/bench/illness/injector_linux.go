@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Injector causes illnesses in one cluster, one at a time.
+// Injector causes illnesses in one cluster, one at a time. CutOff may overlap one that harms no packets.
 type Injector struct {
 	life    context.Context
 	end     context.CancelFunc
@@ -23,7 +23,7 @@ type Injector struct {
 	// diskVictim is -1 if there is none.
 	diskVictim int
 	slowSyncs  atomic.Bool
-	// struck counts the packets, syncs or turns that the present illness has met.
+	// struck counts the syncs or turns that the present illness has met.
 	struck atomic.Int64
 }
 
@@ -35,7 +35,7 @@ func New(names []string, nodes int) (*Injector, error) {
 	}
 	if OfNetwork(names) {
 		var err error
-		in.detour, err = openDetour(&in.struck)
+		in.detour, err = openDetour()
 		if err != nil {
 			return nil, err
 		}
@@ -108,9 +108,19 @@ func (in *Injector) Inflict(ctx context.Context, name string, n Node) (struck in
 	case CPU:
 		err = in.starve(ctx, n.PID)
 	default:
-		err = in.detour.divert(ctx, name, n)
+		return felt(in.detour.divert(ctx, name, nil, selectorsOf(name, n)))
 	}
-	struck = in.struck.Load()
+	return felt(in.struck.Load(), err)
+}
+
+// CutOff drops every packet between some nodes and all others, clients too, until the context ends.
+// They still reach each other. It returns what Inflict does.
+func (in *Injector) CutOff(ctx context.Context, nodes []Node) (struck int64, err error) {
+	inside, all := selectorsAround(nodes)
+	return felt(in.detour.divert(ctx, Cut, inside, all))
+}
+
+func felt(struck int64, err error) (int64, error) {
 	if err == nil && struck == 0 {
 		err = errors.New("the node felt nothing of it")
 	}

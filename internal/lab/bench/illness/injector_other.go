@@ -27,5 +27,8 @@ func (*Injector) BeforeStart(int) error { return errNotLinux }
 // Inflict fails.
 func (*Injector) Inflict(context.Context, string, Node) (int64, error) { return 0, errNotLinux }
 
+// CutOff fails.
+func (*Injector) CutOff(context.Context, []Node) (int64, error) { return 0, errNotLinux }
+
 // Close does nothing.
 func (*Injector) Close() {}

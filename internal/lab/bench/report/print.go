@@ -16,6 +16,7 @@ func (r *Result) Print(out io.Writer) {
 	for _, run := range r.Runs {
 		fmt.Fprintln(out, run.Line())
 	}
+	r.printStages(out)
 	if len(r.Ops) > 0 {
 		r.printWaits(out)
 	}

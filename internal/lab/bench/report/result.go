@@ -26,6 +26,7 @@ type Result struct {
 	// ReturnAt, unless 0, is the second at which the lost node came back.
 	ReturnAt int       `json:"return_at,omitempty"`
 	Episodes []Episode `json:"episodes,omitempty"`
+	Stages   []Stage   `json:"stages,omitempty"`
 	// Faults are the seconds in which faults struck. The limits do not apply in each of those and the next.
 	Faults []int `json:"faults,omitempty"`
 

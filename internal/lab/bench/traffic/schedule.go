@@ -90,6 +90,8 @@ type Plan struct {
 	// The run must go on for HoldTime and a timeout after that.
 	Dying func(order int64) bool
 	Death time.Time
+	// StatusReady, unless nil, reports whether by_status has been built. Until then its pages are asked of merchants.
+	StatusReady func() bool
 	// RoundTrip, unless nil, makes a bare one. It is scheduled and timed like an operation.
 	RoundTrip func() error
 }
@@ -230,6 +232,10 @@ func (d *dispatcher) sendDue(table *timetable, of int, by oracle.Time) {
 func (d *dispatcher) draw(due oracle.Time) job {
 	j := job{kind: d.Mix.draw(d.rng.Float64()), due: due}
 	switch j.kind {
+	case report.StatusList:
+		if !d.queriesStatus() {
+			j.kind = report.List
+		}
 	case report.Create:
 		j.merchant = d.drawMerchant(d.rng)
 		d.creators[d.created%len(d.creators)] = int32(j.merchant)
@@ -244,6 +250,10 @@ func (d *dispatcher) draw(due oracle.Time) job {
 	return j
 }
 
+func (r *run) queriesStatus() bool {
+	return r.Mix[report.StatusList] > 0 && (r.StatusReady == nil || r.StatusReady())
+}
+
 func (r *run) drawMerchant(rng *rand.Rand) int64 {
 	if r.Giant > 0 && rng.Float64() < r.Giant {
 		return r.Data.Merchants
@@ -252,7 +262,7 @@ func (r *run) drawMerchant(rng *rand.Rand) int64 {
 }
 
 func (d *dispatcher) drawProbe(due oracle.Time) job {
-	if d.Mix[report.StatusList] > 0 && d.rng.IntN(2) == 0 {
+	if d.queriesStatus() && d.rng.IntN(2) == 0 {
 		return job{kind: report.StatusVisible, due: due}
 	}
 	return job{kind: report.Visible, due: due}

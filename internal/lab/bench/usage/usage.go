@@ -184,6 +184,27 @@ func Scrape(web *http.Client, urls []string) Metrics {
 }
 
 func scrape(web *http.Client, url string) map[string]float64 {
+	all := ScrapeSeries(web, url)
+	if all == nil {
+		return nil
+	}
+	metrics := map[string]float64{}
+	for series, value := range all {
+		name, _, _ := strings.Cut(series, "{")
+		metrics[name] += value
+	}
+	return metrics
+}
+
+// Label returns the value of one of a series' labels, which must have no quote in it.
+func Label(series, label string) string {
+	_, rest, _ := strings.Cut(series, label+`="`)
+	value, _, _ := strings.Cut(rest, `"`)
+	return value
+}
+
+// ScrapeSeries returns one node's metrics by their names with their labels, or nil if it does not give them all.
+func ScrapeSeries(web *http.Client, url string) map[string]float64 {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
@@ -196,12 +217,15 @@ func scrape(web *http.Client, url string) map[string]float64 {
 	}
 	defer resp.Body.Close()
 	metrics := map[string]float64{}
-	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+	lines := bufio.NewScanner(resp.Body)
+	for lines.Scan() {
 		line := lines.Text()
-		if end := strings.IndexAny(line, "{ "); end > 0 && line[0] != '#' {
-			value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
-			metrics[line[:end]] += value
+		if end := strings.LastIndexByte(line, ' '); end > 0 && line[0] != '#' {
+			metrics[line[:end]], _ = strconv.ParseFloat(line[end+1:], 64)
 		}
+	}
+	if lines.Err() != nil || resp.StatusCode != http.StatusOK {
+		return nil
 	}
 	return metrics
 }

@@ -15,7 +15,8 @@ import (
 )
 
 func apiKeyCommand() *cobra.Command {
-	return group("api-key", "Create, list and revoke API keys", createAPIKeyCommand(), listAPIKeysCommand(), revokeAPIKeyCommand(), awsAPIKeyCommand())
+	return group("api-key", "Create, list, limit and revoke API keys",
+		createAPIKeyCommand(), listAPIKeysCommand(), limitAPIKeyCommand(), revokeAPIKeyCommand(), awsAPIKeyCommand())
 }
 
 func createAPIKeyCommand() *cobra.Command {
@@ -35,8 +36,9 @@ keys only if they run with --certs.`,
 	// --expires: a key that is lost or forgotten then stops working by itself. The gain was not measured. It is off since an application
 	// whose key expires is shut out. Turn it on for keys that are lent, or replaced on a schedule. No journal entry treats it.
 	expires := cmd.Flags().String("expires", "", "when the key stops working: after a time such as 12h or 90d, or at a date such as 2030-01-31 (default: never)")
+	rate := addRateFlag(cmd)
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		key := &api.APIKey{Name: args[0]}
+		key := &api.APIKey{Name: args[0], Rate: uint32(*rate)}
 		if *expires != "" {
 			at, err := parseExpiry(*expires, time.Now())
 			if err != nil {
@@ -98,7 +100,7 @@ func listAPIKeysCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, r *remote, _ []string) error {
 		var keys []map[string]any
-		rows := [][]any{{"NAME", "GRANTS", "EXPIRES"}}
+		rows := [][]any{{"NAME", "GRANTS", "EXPIRES", "RATE"}}
 		view, unconfirmed := r.listing(ctx)
 		for _, key := range view.APIKeys() {
 			var grants []string
@@ -106,13 +108,63 @@ func listAPIKeysCommand() *cobra.Command {
 				grants = append(grants, auth.FormatGrant(g))
 			}
 			expires, expired := auth.FormatExpiry(key), auth.Expired(key, time.Now())
-			keys = append(keys, map[string]any{"name": key.Name, "grants": grants, "expires": expires, "expired": expired})
+			keys = append(keys, map[string]any{"name": key.Name, "grants": grants, "expires": expires, "expired": expired, "rate": key.Rate})
 			if expired {
 				expires += " (expired)"
 			}
-			rows = append(rows, []any{key.Name, list(grants), expires})
+			rows = append(rows, []any{key.Name, list(grants), expires, new(keyRate(key.Rate))})
 		}
 		return r.showList("api_keys", keys, unconfirmed, func() { r.grid(rows) })
+	})
+}
+
+// keyRate is an api.APIKey's rate as a flag. It refuses 0, which could mean no calls as well as no limit.
+type keyRate uint32
+
+func (*keyRate) Type() string { return "rate" }
+
+func (r *keyRate) String() string {
+	if *r == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d/s", *r)
+}
+
+func (r *keyRate) Set(text string) error {
+	rate, err := strconv.ParseUint(strings.TrimSuffix(text, "/s"), 10, 32)
+	if text != "none" && (err != nil || rate == 0) {
+		return errors.New("give a whole number of calls a second, from 1, or none for no limit; to stop all of a key's calls, revoke it")
+	}
+	*r = keyRate(rate)
+	return nil
+}
+
+func addRateFlag(cmd *cobra.Command) *keyRate {
+	rate := new(keyRate)
+	// --rate keeps one caller from slowing the others. It is off since no one number suits all applications. Set it for a caller
+	// that `ledgerline top` shows to take too much, and for reports and batch jobs. See journal/features/top.md.
+	cmd.Flags().Var(rate, "rate", "how many calls a second the key may make in the whole cluster, or none")
+	return rate
+}
+
+func limitAPIKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "limit NAME --rate N",
+		Short: "Give an API key a rate, which holds at once",
+		Long: `The rate is for all nodes and protocols together. Each read or write is a call, and
+so is each part of a batch or a transaction. Calls beyond the rate get "overloaded",
+with a time to wait. ` + "`ledgerline top`" + ` shows how many calls each key makes now.`,
+		Example: "  ledgerline api-key limit report --rate 100\n  ledgerline api-key limit report --rate none",
+		Args:    argsFrom(1, 1),
+	}
+	rate := addRateFlag(cmd)
+	_ = cmd.MarkFlagRequired("rate") // It fails only for an unknown flag.
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		limit := &api.AlterRequest_LimitApiKey{LimitApiKey: &api.LimitAPIKey{Name: args[0], Rate: uint32(*rate)}}
+		if !r.secure {
+			fmt.Fprintln(r.notes, "Warning: the cluster has no TLS, so a caller can escape a rate by sending no key.")
+		}
+		return r.alter(ctx, &api.AlterRequest{Change: limit}, "The rate of API key %s is now %s.", args[0], rate)
 	})
 }
 

@@ -45,8 +45,8 @@ func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, h
 	}
 	session = native.Config{
 		Host: b.Host, Requests: b.Requests, Memory: s.Memory, Throttle: &s.throttle, Caller: callerOf(ctx),
-		Gateway: gateway,
-		Refuse:  func(err *api.Error) *api.Error { return s.refuse(ctx, err) },
+		Gateway: gateway, Rates: &s.Rates,
+		Refuse: func(err *api.Error) *api.Error { return s.refuse(ctx, err) },
 	}
 	if session.Gateway {
 		conn.Ingress.AdmitNode()

@@ -30,7 +30,7 @@ type tableRequest interface {
 func pass[Request tableRequest, Reply limits.Message](ctx context.Context, s *Server, right api.Grant_Right,
 	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
 ) (none Reply, _ error) {
-	b, _, err := s.authorize(ctx, req.GetTable(), right)
+	b, err := s.authorizeCall(ctx, req.GetTable(), right)
 	if err != nil {
 		return none, s.turnAway(ctx, req, err)
 	}
@@ -46,7 +46,7 @@ func passThen[Request tableRequest, Reply limits.Message](ctx context.Context, s
 ) {
 	var none Reply
 	t, asked := task.Of(ctx), limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
-	b, _, err := s.authorize(ctx, req.GetTable(), right)
+	b, err := s.authorizeCall(ctx, req.GetTable(), right)
 	if err != nil {
 		t.Block(func() { then(none, s.turnAway(ctx, req, err)) })
 		return

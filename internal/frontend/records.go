@@ -44,7 +44,7 @@ func (r records) BatchGet(ctx context.Context, req *api.BatchGetRequest) (*api.B
 	if err := r.beginBatch(ctx, len(req.Gets)); err != nil {
 		return nil, err
 	}
-	return dispatch.BatchGet(ctx, req, r.Get, uncharge(ctx))
+	return dispatch.BatchGet(asBatch(ctx), req, r.Get, uncharge(ctx))
 }
 
 func (r records) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
@@ -55,7 +55,7 @@ func (r records) batchWrite(ctx context.Context, req *api.BatchWriteRequest, dro
 	if err := r.beginBatch(ctx, len(req.Writes)); err != nil {
 		return nil, limits.TurnAway(err, func() bool { return slices.ContainsFunc(req.Writes, (*api.WriteRequest).GetRetry) })
 	}
-	return dispatch.BatchWrite(ctx, req, r.Write, dropped)
+	return dispatch.BatchWrite(asBatch(ctx), req, r.Write, dropped)
 }
 
 // uncharge gives back what a batch's calls were charged for the records that its reply leaves out.
@@ -108,6 +108,9 @@ func (r records) Watch(req *api.ChangesRequest, stream api.Records_WatchServer) 
 	defer cancel()
 	b, err := r.authorizeChanges(ctx, req)
 	if err != nil {
+		return err
+	}
+	if err := r.checkRate(ctx, b, 1); err != nil {
 		return err
 	}
 	grpcapi.FitPages(req)

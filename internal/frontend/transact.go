@@ -44,6 +44,9 @@ func (r records) authorizeParts(ctx context.Context, needs []auth.Need, size int
 			err = refusal.OfPart(i)
 		}
 	}
+	if err == nil {
+		err = r.checkRate(ctx, b, len(needs))
+	}
 	if err != nil {
 		r.throttle.Delay(ctx, limits.RefusalCost(size))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/frontend/rates"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
@@ -39,6 +40,7 @@ type Config struct {
 	Requests *metrics.Requests
 	Memory   *quota.Pool
 	Throttle *limits.Throttle
+	Rates    *rates.Limiter
 	Caller   auth.Caller
 	Account  quota.Account
 	// Gateway marks another node's gateway. It names an account in each request, and

@@ -194,6 +194,8 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 			err = s.Refuse(err)
 		} else if s.KeysUnconfirmed != nil && s.KeysUnconfirmed() {
 			err = api.Errorf(api.Error_NOT_LEADER, "this node is finding out which credentials are valid")
+		} else {
+			err = s.checkRate(native.Shard, req)
 		}
 	}
 	switch {

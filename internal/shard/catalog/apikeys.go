@@ -35,6 +35,17 @@ func (l *leader) createAPIKey(e *edit, key *api.APIKey) *api.Error {
 	return nil
 }
 
+func (l *leader) limitAPIKey(e *edit, limit *api.LimitAPIKey) *api.Error {
+	key := apiKeyNamed(l.ahead, limit.GetName()).CloneVT()
+	if key == nil {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", limit.GetName())
+	}
+	key.Rate = limit.Rate
+	e.apiKeys[key.Id] = key
+	l.term.Log().Info("API key has a new rate", "name", key.Name, "rate", key.Rate)
+	return nil
+}
+
 func (l *leader) revokeAPIKey(e *edit, name string, outcome *wire.AlterOutcome) *api.Error {
 	key := apiKeyNamed(l.ahead, name)
 	if key == nil {

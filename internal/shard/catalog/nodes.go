@@ -16,6 +16,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool
 		fresh, reply.Resend = l.roll.hear(heartbeat)
+		reply.Demands = l.roll.demands.sums()
 		// A node that is behind may have disowned an era of this very catalog.
 		if fresh && heartbeat.WantsEra && !slices.ContainsFunc(l.ahead.History().Eras, func(e *api.Era) bool { return e.First > heartbeat.Version }) {
 			l.beginEra(l.ahead)

@@ -3,17 +3,17 @@
 #
 #   bench/compare.sh [SYSTEM[=BINARY]...] [-- FLAGS]
 #
-# The systems are ledgerline, 07279f2b, baseline, postgres and mongodb, and cassandra if it is named. A version of
+# The systems are ledgerline, 07279f2b, baseline, postgres and mongodb, and cassandra and citus if they are named. A version of
 # Ledgerline is built from git unless its binary is given. FLAGS go to every sweep, and RATES=1000,2000 replaces the
 # rates, which suit 32 cores. The sweeps' own output goes to .data/compare/. The peers need Debian 12, root and
-# micromamba.
+# micromamba. Citus must already be installed.
 set -euo pipefail
 
 systems=()
 declare -A binaries
 while (($#)) && [[ $1 != -- ]]; do
   system=${1%%=*}
-  [[ $system =~ ^(ledgerline|07279f2b|baseline|postgres|mongodb|cassandra)$ ]] ||
+  [[ $system =~ ^(ledgerline|07279f2b|baseline|postgres|mongodb|cassandra|citus)$ ]] ||
     { echo "no system named $system: see the top of $0" >&2; exit 2; }
   [[ $1 != *=* ]] || binaries[$system]=$(realpath -e "${1#*=}")
   systems+=("$system")
@@ -50,6 +50,7 @@ measure() {
   baseline) run=(bench sweep) rates=2000,12000,30000 ;;
   postgres) run=(postgres) rates=12000,30000,40000,50000 cpus=6 ;;
   mongodb) run=(mongodb) rates=4000,6000,8000,12000,30000 cpus=4 ;;
+  citus) run=(citus) rates=6000,12000,20000,30000,40000 cpus=6 ;;
   cassandra) run=(cassandra) rates=4000,8000,12000 cpus=4 ;;
   esac
   [[ -z ${cpus:-} ]] || run+=(--generator-cpus $(($(nproc) * cpus / 32)))

@@ -28,7 +28,10 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := &cobra.Command{Use: "peers", SilenceUsage: true}
-	root.AddCommand(postgresCommand(), checkoutCommand(), cassandraCommand(), mongoCommand())
+	root.AddCommand(
+		postgresCommand("postgres", "a primary and two synchronous standbys", postgres.Unsharded),
+		postgresCommand("citus", "three primaries that each have two synchronous standbys", postgres.Citus),
+		checkoutCommand(), cassandraCommand(), mongoCommand())
 	root.AddCommand(bench.EchoCommand(), &cobra.Command{
 		Use:   "rows SYSTEM SWEEP.json",
 		Short: "Print the results of a sweep as lines of CSV",
@@ -55,9 +58,9 @@ func main() {
 	}
 }
 
-func postgresCommand() *cobra.Command {
-	var cfg postgres.Config
-	cmd := sweepCommand("postgres", "a primary and two synchronous standbys", 0,
+func postgresCommand(name, what string, layout postgres.Layout) *cobra.Command {
+	cfg := postgres.Config{Layout: layout}
+	cmd := sweepCommand(name, what, 0,
 		func(ctx context.Context, g *process.Group, options bench.Options) (traffic.Store, error) {
 			// A connection carries one request at a time and caches no rows, so it is a client in itself.
 			// The tuned pools stay, and grow only if some client would have no connection.
@@ -68,7 +71,7 @@ func postgresCommand() *cobra.Command {
 }
 
 func checkoutCommand() *cobra.Command {
-	var cfg postgres.Config
+	cfg := postgres.Config{Layout: postgres.Unsharded}
 	var stock bench.Stock
 	options := bench.Defaults()
 	options.Rates = []float64{20_000}
@@ -113,8 +116,8 @@ func withPostgresFlags(cmd *cobra.Command, cfg *postgres.Config) *cobra.Command 
 	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes, or --clients if that is more")
 	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 500, "microseconds that a commit waits for others to share its sync")
 	cmd.Flags().IntVar(&cfg.Segments, "wal-segments", 192, "WAL segments to make ahead, of 16 MiB each")
-	cmd.Flags().Int64Var(&cfg.CapMiB, "memory-cap-mib", 0,
-		"each server's memory, page cache included; it also turns checkpoints on (default: no cap)")
+	cmd.Flags().IntVar(&cfg.CapMiB, "memory-cap-mib", 0,
+		"the memory for each copy of the data, page cache included; it also turns checkpoints on (default: no cap)")
 	return cmd
 }
 
@@ -150,7 +153,7 @@ func sweepCommand(name, what string, practice time.Duration, start starter) *cob
 	options := bench.Defaults()
 	cmd := &cobra.Command{
 		Use:   name,
-		Short: fmt.Sprintf("Install and start %s with %s, load it, and run the mix at --rate or each of --rates", name, what),
+		Short: fmt.Sprintf("Start %s with %s, load it, and run the mix at --rate or each of --rates", name, what),
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if options.Rate > 0 {

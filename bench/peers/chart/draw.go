@@ -32,6 +32,7 @@ var (
 		{"ledgerline", "Ledgerline, 3 nodes"},
 		{"postgres", "PostgreSQL 15, not sharded"},
 		{"mongodb", "MongoDB 7.0, sharded"},
+		{"citus", "Citus 13, sharded"},
 	}
 	common = []float64{12_000, 30_000}
 )

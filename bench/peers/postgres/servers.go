@@ -1,5 +1,5 @@
-// Package postgres is Quillmart on an unsharded PostgreSQL. A commit waits until
-// the primary and one of two standbys have synced it: two of three, like Ledgerline.
+// Package postgres is Quillmart on PostgreSQL, unsharded or sharded by Citus. A commit waits until
+// its primary and one of two standbys have synced it: two of three, like Ledgerline.
 package postgres
 
 import (
@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	version   = "15"
-	bin       = "/usr/lib/postgresql/" + version + "/bin/"
-	firstPort = 18432
-	servers   = 3
+	version    = "15"
+	bin        = "/usr/lib/postgresql/" + version + "/bin/"
+	extensions = "/usr/share/postgresql/" + version + "/extension/"
+	firstPort  = 18432
+	copies     = 3
 )
 
 // The WAL may grow so far that no checkpoint falls in a run, which flatters PostgreSQL.
@@ -30,15 +31,15 @@ const settings = `
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
 max_connections = 1000
-shared_buffers = 8GB
+shared_buffers = %[1]dMB
 wal_buffers = 64MB
-min_wal_size = 32GB
-max_wal_size = 32GB
+min_wal_size = %[2]dMB
+max_wal_size = %[2]dMB
 checkpoint_timeout = 1h
 wal_compression = lz4
 synchronous_commit = on
 synchronous_standby_names = 'ANY 1 (*)'
-commit_delay = %d
+commit_delay = %[3]d
 jit = off
 random_page_cost = 1.1
 plan_cache_mode = force_generic_plan
@@ -53,16 +54,23 @@ const cappedSettings = `
 shared_buffers = %dMB
 effective_cache_size = %dMB
 checkpoint_timeout = 5min
-min_wal_size = 8GB
-max_wal_size = 8GB
+min_wal_size = %[3]dMB
+max_wal_size = %[3]dMB
 `
 
-// Config has the settings that are worth trying other values of.
+// Config has the settings that are worth trying other values of. The primaries share its connections, segments and memory equally.
 type Config struct {
+	Layout                                  Layout
 	Readers, Writers, CommitDelay, Segments int
-	// CapMiB, unless 0, is each server's memory with its page cache.
-	CapMiB int64
+	// CapMiB, unless 0, is the memory for each copy of the data, with its page cache.
+	CapMiB int
 }
+
+// share returns one primary's part of a total, rounded up.
+func (c Config) share(total int) int { return (total + c.Layout.primaries - 1) / c.Layout.primaries }
+
+// The servers are numbered with the primaries first. Each of the others is a standby of its number modulo theirs.
+func serverName(server int) string { return fmt.Sprint("server", server) }
 
 func url(server int) string {
 	return fmt.Sprintf("postgres://postgres@127.0.0.1:%d/postgres?sslmode=disable", firstPort+server)
@@ -73,35 +81,48 @@ func Start(ctx context.Context, g *process.Group, cfg Config, timeout time.Durat
 	if err := g.Install(ctx, "postgresql-"+version); err != nil {
 		return nil, err
 	}
-	if err := initialize(ctx, g, cfg); err != nil {
+	if name := cfg.Layout.extension; name != "" {
+		if _, err := os.Stat(extensions + name + ".control"); err != nil {
+			return nil, fmt.Errorf("install %s for PostgreSQL %s first: %w", name, version, err)
+		}
+	}
+	if err := runAsPostgres(g); err != nil {
 		return nil, err
 	}
-	for i := range servers {
-		name := fmt.Sprint("server", i)
-		if i > 0 {
-			err := g.Run(ctx, bin+"pg_basebackup", "--dbname", url(0), "--pgdata", name,
-				"--write-recovery-conf", "--checkpoint=fast", "--create-slot", "--slot", name)
-			if err != nil {
-				return nil, err
-			}
-		}
-		if err := g.Start(name, bin+"postgres", "-D", name, "-p", strconv.Itoa(firstPort+i)); err != nil {
+	for server := range cfg.Layout.primaries * copies {
+		if err := startServer(ctx, g, cfg, server); err != nil {
 			return nil, err
-		}
-		if err := g.Await(ctx, name, "ready to accept"); err != nil {
-			return nil, err
-		}
-		if cfg.CapMiB > 0 { // The private memory of its hundreds of backends is not counted, which flatters PostgreSQL.
-			g.CapCache(name, cfg.CapMiB<<20*3/4)
 		}
 	}
-	if err := execute(ctx, 0, schema...); err != nil {
+	for primary := 0; primary < cfg.Layout.primaries && cfg.Layout.extension != ""; primary++ {
+		if err := execute(ctx, primary, "CREATE EXTENSION "+cfg.Layout.extension); err != nil {
+			return nil, err
+		}
+	}
+	if err := execute(ctx, 0, cfg.Layout.schema...); err != nil {
 		return nil, err
 	}
 	return connect(ctx, cfg, timeout)
 }
 
-func initialize(ctx context.Context, g *process.Group, cfg Config) error {
+func startServer(ctx context.Context, g *process.Group, cfg Config, server int) error {
+	name := serverName(server)
+	if err := makeDirectory(ctx, g, cfg, server); err != nil {
+		return err
+	}
+	if err := g.Start(name, bin+"postgres", "-D", name, "-p", strconv.Itoa(firstPort+server)); err != nil {
+		return err
+	}
+	if err := g.Await(ctx, name, "ready to accept"); err != nil {
+		return err
+	}
+	if cfg.CapMiB > 0 { // The private memory of its hundreds of backends is not counted, which flatters PostgreSQL.
+		g.CapCache(name, int64(cfg.share(cfg.CapMiB))<<20*3/4)
+	}
+	return nil
+}
+
+func runAsPostgres(g *process.Group) error {
 	owner, err := user.Lookup("postgres")
 	if err != nil {
 		return err
@@ -112,25 +133,37 @@ func initialize(ctx context.Context, g *process.Group, cfg Config) error {
 		return err
 	}
 	g.User, g.Signal = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, syscall.SIGQUIT
-	if err := g.Run(ctx, bin+"initdb", "--auth=trust", "--locale=C", "--encoding=UTF8", "server0"); err != nil {
+	return nil
+}
+
+func makeDirectory(ctx context.Context, g *process.Group, cfg Config, server int) error {
+	name := serverName(server)
+	if primary := server % cfg.Layout.primaries; primary != server {
+		return g.Run(ctx, bin+"pg_basebackup", "--dbname", url(primary), "--pgdata", name,
+			"--write-recovery-conf", "--checkpoint=fast", "--create-slot", "--slot", name)
+	}
+	if err := g.Run(ctx, bin+"initdb", "--auth=trust", "--locale=C", "--encoding=UTF8", name); err != nil {
 		return err
 	}
-	text := fmt.Appendf(nil, settings, cfg.CommitDelay)
-	if cfg.CapMiB > 0 {
-		text = fmt.Appendf(text, cappedSettings, cfg.CapMiB/4, cfg.CapMiB)
+	text := fmt.Appendf(nil, settings, cfg.share(8<<10), cfg.share(32<<10), cfg.CommitDelay)
+	if memory := cfg.share(cfg.CapMiB); memory > 0 {
+		text = fmt.Appendf(text, cappedSettings, memory/4, memory, cfg.share(8<<10))
 	}
-	return os.WriteFile(filepath.Join(g.Dir, "server0", "postgresql.conf"), text, 0o644)
+	return os.WriteFile(filepath.Join(g.Dir, name, "postgresql.conf"), append(text, cfg.Layout.settings...), 0o644)
 }
 
 // Settle does after the load what time would do for a database in service. It
 // gathers statistics, and leaves WAL segments to reuse, since making one stalls every commit.
 func (s *Store) Settle(ctx context.Context) error {
-	err := execute(ctx, 0, "VACUUM ANALYZE",
-		fmt.Sprintf(`DO $$ BEGIN WHILE (SELECT count(*) FROM pg_ls_waldir()) < %d LOOP
-			PERFORM pg_logical_emit_message(false, 'filler', ''), pg_switch_wal(); END LOOP; END $$`, s.segments),
-		"SET synchronous_commit = remote_apply", "CREATE TABLE settled()", "CHECKPOINT", "DROP TABLE settled")
-	time.Sleep(time.Second) // for the slower standby
-	for standby := 1; standby < servers && err == nil; standby++ {
+	err := execute(ctx, 0, "VACUUM ANALYZE") // Citus passes it on to the other primaries.
+	for primary := 0; primary < s.layout.primaries && err == nil; primary++ {
+		err = execute(ctx, primary,
+			fmt.Sprintf(`DO $$ BEGIN WHILE (SELECT count(*) FROM pg_ls_waldir()) < %d LOOP
+				PERFORM pg_logical_emit_message(false, 'filler', ''), pg_switch_wal(); END LOOP; END $$`, s.segments),
+			"SET synchronous_commit = remote_apply", "CREATE TABLE settled()", "CHECKPOINT", "DROP TABLE settled")
+	}
+	time.Sleep(time.Second) // for the slower standbys
+	for standby := s.layout.primaries; standby < s.layout.primaries*copies && err == nil; standby++ {
 		err = execute(ctx, standby, "CHECKPOINT")
 	}
 	return err

@@ -27,11 +27,11 @@ func (s *Store) FillStock(ctx context.Context, items int64) error {
 }
 
 func (s *Store) CheckOut(ctx context.Context, p quillmart.Purchase) error {
-	return s.write(ctx, "SELECT check_out($1, $2, $3, $4)", p.ID, p.Item, p.Buyer, p.Merchant)
+	return s.write(ctx, 0, "SELECT check_out($1, $2, $3, $4)", p.ID, p.Item, p.Buyer, p.Merchant)
 }
 
 func (s *Store) Totals(ctx context.Context) (t quillmart.Totals, err error) {
-	err = s.read(ctx, []any{&t.InStock, &t.Charged, &t.Purchases}, func() {},
+	err = s.read(ctx, 0, []any{&t.InStock, &t.Charged, &t.Purchases}, func() {},
 		"SELECT (SELECT sum(n) FROM stock)::bigint, (SELECT sum(n) FROM wallets)::bigint, count(*) FROM purchases")
 	return t, err
 }

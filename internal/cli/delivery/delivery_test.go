@@ -1,0 +1,82 @@
+package delivery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+)
+
+func TestPipesAndSocketsAreRefusedAndDevicesAreNot(t *testing.T) {
+	r, w, noPipe := os.Pipe()
+	ends, noSocket := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	device, noDevice := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err := errors.Join(noPipe, noSocket, noDevice); err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	defer syscall.Close(ends[1])
+	for file, want := range map[*os.File]error{w: ErrPipe, os.NewFile(uintptr(ends[0]), "socket"): ErrPipe, device: nil} {
+		if _, err := To(file); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", file.Name(), err)
+		}
+		file.Close()
+	}
+}
+
+type journal []string
+
+func (j *journal) Write(b []byte) (int, error) { return len(b), j.note("write") }
+func (j *journal) Sync() error                 { return j.note("sync") }
+
+func (j *journal) note(event string) error {
+	*j = append(*j, event)
+	return nil
+}
+
+func TestAFileIsSyncedFirstAndACutLineIsEnded(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "changes")
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	fmt.Fprint(file, "whole\ncu")
+	out, err := To(file)
+	if text, _ := os.ReadFile(path); err != nil || out != (synced{file}) || string(text) != "whole\ncu\n" {
+		t.Fatalf("got %T and %v, and the file has %q", out, err, text)
+	}
+	var j journal
+	err = synced{&j}.Deliver(t.Context(), []byte("a\n"))
+	if err != nil || !slices.Equal(j, journal{"write", "sync"}) {
+		t.Errorf("got %v and %v", j, err)
+	}
+}
+
+func TestAPageIsSafeOnlyIfEveryStageOfItsCommandSucceeds(t *testing.T) {
+	for line, want := range map[string]bool{
+		"grep good": true, "grep bad": false, "cat | grep good | cat": true, "grep bad | cat": false, "cat | grep bad | cat": false,
+		"grep bad; echo done": false, "(grep bad | cat) | cat": false, "{ grep bad || true; } | cat": true,
+	} {
+		out, err := ToCommand(t.Context(), line, io.Discard, io.Discard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := out.Deliver(t.Context(), []byte("good\n")); (err == nil) != want {
+			t.Errorf("%q gets %v", line, err)
+		}
+	}
+}
+
+func TestAPipelineIsRefusedWhereNoShellReportsItsFailure(t *testing.T) {
+	t.Setenv("PATH", t.TempDir())
+	for line, want := range map[string]bool{"a": true, "a || b": true, "a | b": false} {
+		if _, err := ToCommand(t.Context(), line, nil, nil); (err == nil) != want {
+			t.Errorf("%q gets %v", line, err)
+		}
+	}
+}

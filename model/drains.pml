@@ -4,7 +4,7 @@
  *
  * The log is a fixed list of changes, each followed by its seal. Replicas that are not among the first voters are learners.
  *
- *   by default   C is demoted, and A moves to D;         -DTWO_JOINT   A moves to D and B to E, by joint groups;
+ *   by default   A moves to D while C is demoted;        -DTWO_JOINT   A moves to D and B to E, by joint groups;
  *   -DJOINT      A moves to D, and then C is demoted;    -DTWO         C is demoted, D and E come, and B and C go;
  *   -DFIVE       A moves to F, in a group of five;       -DGROW        C is demoted, D and E come, and C is promoted;
  *   -DSHRINK     D and E go, and C moves to F.
@@ -46,7 +46,7 @@
 #define SCENE remove(E); remove(D); promote(F, C); remove(C)
 #define SIZE 6
 #else
-#define SCENE demote(C); promote(D, 0); remove(A)
+#define SCENE demote(C); promote(D, 0); remove(A); promote(C, 0)
 #endif
 #ifndef SIZE
 #define SIZE 4
@@ -80,7 +80,7 @@
 /* wire.Group after each entry. Promotes and removes are whom the entry gives a vote, and whose it takes away. */
 typedef Group { byte voters, demoted, outgoing, incoming, removed, former, promotes, removes, unsealed }
 hidden Group at[12];
-hidden byte entries, sizes[ALL + 1];
+hidden byte entries, sizes[64];
 
 #define voting(g)      (at[g].voters & ~at[g].demoted)
 #define learners(g)    (ALL & ~at[g].voters & ~at[g].former)

@@ -10,5 +10,6 @@ index's; a table's could have lost acknowledged writes.
 without the frozen voter's answer.
 
 **Fix.** The voter that the last change removed waits for every answer. The rule only adds a wait, and was not modelled.
+It held only until the removal was sealed, and [a modelled rule](../recovery/outdated-answers.md) has replaced it.
 
 **Test.** `TestAVoterThatHasJustBeenRemovedDoesNotPassForALearner`, and the plant `removed-voter-passes-for-a-learner`.

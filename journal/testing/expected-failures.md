@@ -75,6 +75,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
+| Bulk work stops while the engine is behind | `TestABuildEndsWhileTheEngineStaysSlightlyBehind` | Imports and exports |
+| Nodes fall sick in turn | `TestAShardThatSlowsEveryLeaderStaysWhereItIs` | |
 | A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
 | Builds and resharding fail requests | `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` | |
 | A node with slow reads leads on | `TestANodeWhoseReadsTakeASecondStopsLeading` | |

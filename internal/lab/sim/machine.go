@@ -51,6 +51,8 @@ type machine struct {
 	// held counts the faults that keep it down.
 	held     int
 	slowDisk int
+	// behind is the share of writes that its engine wants refused.
+	behind float64
 	// cpuShare is the part of its cores that its process seems to use.
 	cpuShare float64
 	// shortOfSpace counts the faults that fill its disk. Two exhaust it.
@@ -208,6 +210,7 @@ func (m *machine) start(run uint64) {
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Restart: p.restartUnproven, CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
+		Behind:   func() float64 { return m.behind },
 		CPUShare: func() float64 { return m.cpuShare },
 		Origin:   d.origin, StoreOrigin: func(origin birthmark.Origin) error {
 			d.origin = origin

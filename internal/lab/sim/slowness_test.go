@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+)
+
+// oneShardOfUsers also returns a function that begins a sign-up, and counts those that have succeeded.
+func oneShardOfUsers(w *world) (load *workload, signUp func(), signedUp *int) {
+	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 1}}
+	w.operator.alter(&api.AlterRequest{Change: create}, func() {})
+	w.await("the table", func() bool { return w.altering == 0 })
+	w.rest()
+	load, signedUp = newWorkload(w), new(int)
+	c, id := w.newClient("client"), int64(0)
+	c.timeout = 2 * time.Second
+	return load, func() {
+		id++
+		c.write(load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, fields{"email": fmt.Sprint(id)}), func(reply *api.WriteReply) {
+			if reply != nil {
+				*signedUp++
+			}
+		})
+	}, signedUp
+}
+
+func TestABuildEndsWhileTheEngineStaysSlightlyBehind(t *testing.T) {
+	t.Parallel()
+	w := plainWorld(t, 1, func(*settings) {})
+	load, signUp, signedUp := oneShardOfUsers(w)
+	setBehind := func(share float64) {
+		for _, m := range w.machines {
+			m.behind = share
+		}
+	}
+	setBehind(0.02)
+	signUp()
+	w.await("a sign-up", func() bool { return *signedUp == 1 })
+	load.createIndex(load.byEmail)
+	ready := func() bool {
+		return topology.IndexNamed(w.view.TableNamed(users), load.byEmail.Name).GetState() == api.Index_READY
+	}
+	var broken error
+	if !w.wait(time.Minute, ready) {
+		broken = errors.New("an index of one row was not built in a minute")
+		var held time.Duration
+		for _, p := range w.processes() {
+			held += p.host.Causes().Cost(cause.Bulk, cause.EngineBehind).Waited
+		}
+		if held < 30*time.Second {
+			t.Fatalf("the engine held the build for only %v", held)
+		}
+	}
+	setBehind(0)
+	w.await("the build, once the engines have caught up", ready)
+	xfail.Known(t, "bulk work stops while the engine is behind", broken)
+}
+
+// One shard is too much for any machine: its leader has a fifth of the CPU that it needs. So no hand-over can help.
+func TestAShardThatSlowsEveryLeaderStaysWhereItIs(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{100 * time.Microsecond, 5 * time.Millisecond} {
+		w := plainWorld(t, 1, func(s *settings) { s.networkDelay = delay })
+		_, signUp, _ := oneShardOfUsers(w)
+		truth := w.truths[w.view.TableNamed(users).Ranges[0].Shard]
+		leader, moves := truth.leader(), 0
+		for end := w.now + 30*time.Second; w.now < end && w.err == nil; w.sleep(50 * time.Millisecond) {
+			if next := truth.leader(); next != nil && next != leader {
+				leader, moves = next, moves+1
+			}
+			signUp()
+			leader.machine.process.freeze(40 * time.Millisecond)
+		}
+		sick := 0
+		for _, p := range w.processes() {
+			sick += int(min(p.host.Causes().Changed(cause.HandOverSick), 1))
+		}
+		var broken error
+		if moves > 2 {
+			broken = fmt.Errorf("at a delay of %v, %d nodes fell sick and the leader moved %d times in 30 s", delay, sick, moves)
+		}
+		xfail.Known(t, "nodes fall sick in turn", broken)
+	}
+}

@@ -42,3 +42,8 @@ waits. A replica that is not yet added, or already removed, now waits for a vote
 
 The directed simulation then passed 900 of 900 runs. Its history is now one random schedule in 25 (`sim/overtaken.go`), which
 also grows groups to five and moves two voters at once.
+150 of those schedules passed. With the former rule planted, seed 965 fails. The real processes pass too.
+
+The model holds in the scopes that `model/check` lists, in each of which the stale voters hear from no leader. The searches of
+`TWO`, `TWO_JOINT` and `GROW` were stopped unfinished, with no error. Of the single rules, only the kept target has been seen
+to break the model when it is taken out. Each of the others has a scenario in `rejoin/testdata`, and a planted bug.

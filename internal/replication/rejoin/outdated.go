@@ -59,7 +59,8 @@ func (s *State) dropAnswersOfNonVoters(f Facts) {
 	r, voters := s.recovery, s.voters(f)
 	r.counted = s.union(r.counted, voters...)
 	maps.DeleteFunc(r.answers, func(from api.ReplicaID, a *wire.RejoinAnswer) bool {
-		return !contains(voters, from) && !(contains(r.counted, from) && f.Last.Before(reported(a)))
+		awaited := contains(r.counted, from) && f.Last.Before(reported(a))
+		return !contains(voters, from) && !awaited
 	})
 }
 

@@ -57,6 +57,21 @@ func (in *Ingester) Width(value []byte) int {
 	return max(in.state.Width(value), in.recalled[string(value)])
 }
 
+// UnloggedMoves returns the moves within a value that scans reflect and the state lacks, in the order in which it will get them.
+func (in *Ingester) UnloggedMoves(value []byte) (moves []*wire.Move) {
+	if in.queue.moving == 0 {
+		return nil
+	}
+	for _, b := range in.queue.batches[:in.queue.admitted] {
+		for within, move := range state.MovesIn(b.feed.Mutations) {
+			if bytes.Equal(within, value) {
+				moves = append(moves, move)
+			}
+		}
+	}
+	return moves
+}
+
 // Prefetch returns the engine's reads for a query's first page, or nil.
 func (in *Ingester) Prefetch(p *schema.Plan) func(kv.Reader) { return in.cache.Prefetch(p) }
 

@@ -108,3 +108,6 @@ func (*storedEntries) Successor(e state.Entry) (state.Entry, bool) { return e, f
 
 // Hidden has nothing to add to a page that checks every row and reports no lag.
 func (*storedEntries) Hidden(_, _ []byte) []state.Entry { return nil }
+
+func (*storedEntries) UnloggedMoves([]byte) []*wire.Move   { return nil }
+func (*storedEntries) Flush(_ *shard.Request, done func()) { done() }

@@ -15,7 +15,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A move leaves a directory without `disown` | `TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine`, `TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted`* | |
 | Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
 | A snapshot of a machine's memory | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
-| Damage to a log's end and to `log.end` | `TestDamageToTheLastFrameAndToTheEndFileIsReported`* | The loss in a whole cluster. The test has one log. |
 | `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
 | The readers of `watch`'s pipe die | `TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded`, `TestALineIsNotLostWithALaterStageOfAPipeline` | |
 

@@ -92,6 +92,25 @@ func TestALoneNodeGoesOnWithTheOperatorsConsent(t *testing.T) {
 	}
 }
 
+// Without log.end, only the marker can show that the log has not lost its end too.
+func TestALoneNodeWithoutItsEndFileGoesOnOnlyIfItsMarkerVouches(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	l := &lab{ledger: newLedger(t, cluster.Addresses(), 100), Cluster: cluster}
+	end := filepath.Join(l.Nodes()[a].Dir, "log.end")
+	l.write(10)
+	l.Kill(a)
+	must(t, os.Remove(end))
+	l.restart(a)
+	l.verify()
+	l.PowerOff(a)
+	must(t, os.Remove(end))
+	for range 2 {
+		_ = l.Restart(a)
+		l.awaitExit(a, "--accept-data-loss")
+	}
+}
+
 // Only a read finds the damage, so it is news to the operator, and the node restarts itself for it.
 func TestTheOperatorsConsentDoesNotOutlastARestartForDamage(t *testing.T) {
 	t.Parallel()

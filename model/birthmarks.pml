@@ -15,7 +15,6 @@
  *
  *   -DNO_IDENTITY           a copy keeps the identity, as it would keep a time of modification;
  *   -DNO_DEADLINE           a log that was rewritten is not noticed;
- *   -DNO_LAST_RENEWAL       a planned stop drops the log's deadline, and keeps the birthmark;
  *   -DNO_NOTE               the machine keeps no note of the directory that was left;
  *   -DNO_NAMING_ORIGINAL    a copy forgets its original when it renews its birthmark;
  *   -DNO_TENURE             the note names only the birthmark, which an original replaces if it runs again;
@@ -144,11 +143,7 @@ active proctype node() {
        :: running != NONE && here.own -> confirmed++; here.writes = confirmed; markedEnd = confirmed
        :: running != NONE && !here.own -> here.writes = confirmed; markedEnd = confirmed; takeOver(); renew()
        :: running != NONE -> running = NONE; original = 0
-       :: running != NONE ->
-#ifndef NO_LAST_RENEWAL
-          renew();
-#endif
-          here.dated = false; running = NONE; original = 0
+       :: running != NONE -> renew(); here.dated = false; running = NONE; original = 0
        :: running == NONE && home != NONE -> dir[home].late = true; touched[home] = touched[home] || dir[home].dated
        :: running = NONE; original = 0; markedRun = 0; markedEnd = 0
        :: running == NONE && home == 0 && dir[1].says == 0 -> copy(0, 1)

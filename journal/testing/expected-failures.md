@@ -16,7 +16,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
 | A snapshot of a machine's memory | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
 | `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
-| The readers of `watch`'s pipe die | `TestALineIsNotLostWithAReaderThatDiesAfterTheRunHasEnded`, `TestALineIsNotLostWithALaterStageOfAPipeline` | |
 
 ## Wrong answers
 
@@ -75,10 +74,11 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
+| Bulk work stops while the engine is behind | `TestABuildEndsWhileTheEngineStaysSlightlyBehind` | Imports and exports |
+| Nodes fall sick in turn | `TestAShardThatSlowsEveryLeaderStaysWhereItIs` | |
 | A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
 | Builds and resharding fail requests | `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` | |
 | A node with slow reads leads on | `TestANodeWhoseReadsTakeASecondStopsLeading` | |
-| `watch` advances at half the pace | `TestAShortRunAdvancesByWhatItsReaderHasDealtWith`* | |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |

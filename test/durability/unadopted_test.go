@@ -281,7 +281,8 @@ func TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy(t *testing.T) {
 			}))
 		}
 		l.restart(a, b, c)
-		l.recovers(a)
+		l.awaitStatus(healthy)
+		l.verify()
 	}
 }
 

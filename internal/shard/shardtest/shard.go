@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -470,6 +471,8 @@ func (t *term) SureTime() (time.Time, bool) { return t.ClusterTime(), true }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
+func (t *term) Charge(_ *shard.Request, work func()) { work() }
+
 func (t *term) Build(job func(finish func())) { t.Background(job) }
 
 func (t *term) Steady(job func(finish func())) { t.Background(job) }
@@ -482,3 +485,5 @@ func (t *term) ReadAside(read func(kv.Reader), done func()) {
 	read(t.leader.space)
 	t.After(0, func() { t.queueIfLeading(&Step{Kind: Aside, take: done}) })
 }
+
+func (*env) Causes() *cause.Counter { return nil }

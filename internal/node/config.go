@@ -38,8 +38,8 @@ type Config struct {
 	Advertise, AdvertiseHTTP string
 	// Peers are the founders' gRPC addresses. With none, this node is the only founder.
 	Peers []string
-	// AcceptLoss lets a shard's only replica go on without what its disk has lost.
-	AcceptLoss bool
+	// AcceptLoss names the loss without which a shard's only replica may go on.
+	AcceptLoss string
 	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.
 	PeerProxy string
 

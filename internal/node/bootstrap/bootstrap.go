@@ -89,11 +89,10 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 			"give that node its former --name, or add %[1]s to --peers; to begin a new one, stop that cluster's nodes, and then run `ledgerline init %[3]s`",
 			sought.SoughtBy, sought.GetNode().GetAddress(), e.Dir)
 	}
-	if err := e.checkFormerClusters(); err != nil {
-		return Decision{}, err
-	}
 	founders, runs, err := foundersOf(e.Self, e.Peers)
-	switch {
+	switch remembered := e.checkFormerClusters(); {
+	case remembered != nil:
+		return Decision{}, errors.Join(err, remembered)
 	case !slices.ContainsFunc(e.Peers, func(a Answer) bool { return a.GetInitialized() }):
 		return Decision{}, errors.Join(err, fmt.Errorf("no cluster can be seen; if there is one, start its other nodes and check that %[1]s is mounted; "+
 			"to begin a new one, run `ledgerline init %[1]s` on one founder", e.Dir))

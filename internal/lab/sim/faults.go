@@ -36,6 +36,7 @@ func (w *world) planFaults(within time.Duration) {
 	}
 	w.after(between(w.schedule, 0, within), w.keepCopies)
 	w.planUpgrade(within)
+	w.planSlowness(within)
 	loss := w.drawLoss()
 	if loss == nil {
 		return

@@ -24,4 +24,4 @@ A `chown -R` alters change times too. Crash, then `chown`, leaves exactly what c
 - A restore of files from before format 6, from the last 5 s of an earlier release, whose first start is with this one. They have no deadline.
 - A false alarm takes a crash in a write that has missed its deadline, or between a start's first writes. It loses nothing.
 
-**Tests.** `TestOnlyAnotherProgramsWritesAreARewrite` stops within each write, and has a planted bug. `TestFilesThatWereReadUnseenAreNoticedWhenPutBack` now also writes over the files, and `TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy` is new. They replace `TestEveryWayToRewriteASegmentTakesItsWatermark`. `model/birthmarks.pml` has the deadline, the planned stop and the `chown`.
+**Tests.** `TestOnlyAnotherProgramsWritesAreARewrite` stops within each write, and has a planted bug. `TestFilesThatWereReadUnseenAreNoticedWhenPutBack` now also writes over the files, and `TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy` is new. They replace a test of the watermark alone. `model/birthmarks.pml` has the deadline, the planned stop and the `chown`.

@@ -73,8 +73,8 @@ func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
 	r := reading{at: k.now()}
 	if before, ok := k.readings[heartbeat.Node]; ok && !heartbeat.Whole && r.at-before.at < downAfter {
 		r.wall = time.UnixMilli(heartbeat.WallMs)
-		if offset := heartbeat.CeilingOffsetMs; offset != nil {
-			r.ceiling = originOf(heartbeat.WallMs+clustertime.UsualHeadroomMs+*offset, r.at)
+		if !heartbeat.NoCeiling && k.logged != nil {
+			r.ceiling = originOf(heartbeat.WallMs+heartbeat.GetToldAheadMs()+clustertime.UsualHeadroomMs+heartbeat.CeilingOffsetMs, r.at)
 		}
 		if heartbeat.ToldAheadMs != nil {
 			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)

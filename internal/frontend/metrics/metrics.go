@@ -95,7 +95,6 @@ func (s scrape) host(h host.Stats) {
 	s.counter("raft_entries", "Raft entries proposed.", h.Entries)
 	s.counter("raft_commands", "Commands proposed; an entry holds many.", h.Commands)
 	s.counter("raft_read_index_rounds", "Rounds that confirmed a leader for reads.", h.Rounds)
-	s.counter("raft_leased_reads", "Lookups and leave marks that needed no round, since their leader had a lease.", h.LeasedReads)
 	s.counter("index_fetches", "Fetches that index shards have sent to base shards.", h.Fetches)
 	s.counter("index_base_reads", "Reads at base shards that lookups needed, for rows that were marked or under no lease.", h.BaseReads)
 	s.counter("snapshots_sent", "Snapshots sent to replicas that are new or far behind.", h.SnapshotsSent)

@@ -38,7 +38,7 @@ func (in *Ingester) Successor(e state.Entry) (_ state.Entry, known bool) {
 		for _, change := range b.feed.Mutations {
 			if change.Attempt.EqualVT(mark.Attempt) && bytes.Equal(change.Key, e.Key) && !change.MarkStands {
 				e.Fields, e.Version = change.Fields, change.Version
-				return e, len(e.Fields) > 0 && change.RecordVersion == 0 && s.proof().leased(freshness.Now(in.term))
+				return e, len(e.Fields) > 0 && change.RecordVersion == 0 && in.leased(s.proof(), freshness.Now(in.term))
 			}
 		}
 	}

@@ -45,10 +45,13 @@ const relocatePause = 2 * time.Millisecond
 // Entries is an index shard's content, as its leader can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
 type Entries interface {
-	// Await calls read once Scan reflects some positions of the sources' logs, and Confirm calls reply once what was read
-	// may be sent. Between them they see to a barrier. If they cannot, they let the request fail.
+	// Await calls read once Scan reflects some positions of the sources' logs, and Confirm sends a page once
+	// that is safe. Between them they see to a barrier. If they cannot, they let the request fail.
 	Await(req *shard.Request, positions []token.Position, read func())
-	Confirm(req *shard.Request, reply func())
+	Confirm(req *shard.Request, reply *wire.Reply)
+	// NoteBasis must be called with whatever is read before its barrier. After that, WasLeased reports whether it was rightly trusted.
+	NoteBasis(*shard.Basis)
+	WasLeased(shard.Basis) bool
 	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
 	// Hidden returns the entries in [lo, hi) whose coming or going no page may show without a check of their records.
@@ -271,7 +274,7 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 			answer := s.answerOf(whole, p.Plan)
 			answer.Relays = s.hotspots.Relays(p.Value)
 			s.recycle(whole)
-			s.entries.Confirm(req, func() { req.Reply(&answer.reply) })
+			s.entries.Confirm(req, &answer.reply)
 		})
 	})
 }
@@ -290,7 +293,7 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 			}
 			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: bucket}}
 			s.recycle(part)
-			s.entries.Confirm(req, func() { req.Reply(reply) })
+			s.entries.Confirm(req, reply)
 		})
 	})
 }

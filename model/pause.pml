@@ -11,14 +11,14 @@
 
 byte now, clock[3], stops;
 bit runOf[3];
-typedef Reading { bool any; bit of; byte time, asked }
+typedef Reading { bool any; bit start; byte time, asked }
 Reading sent[3], heard[3], noted[3];   /* on its way back; the last to arrive; that one as the fetch was sent */
 bool open[3];                          /* the question of the last round is on its way */
 byte askedAt;
 bool fetched, arrived, roundAfter, late[3], witness[3];
 byte fetchedAt, fetchedTruly;
 
-#define copy(a, b) a.any = b.any; a.of = b.of; a.time = b.time; a.asked = b.asked
+#define copy(a, b) a.any = b.any; a.start = b.start; a.time = b.time; a.asked = b.asked
 #define raise(x) age = ((x) > age -> (x) : age)
 
 inline tick(n) { if :: clock[n]++ :: !fetched || stops == n fi }
@@ -34,7 +34,7 @@ inline ageBy(f) {
   if
   :: !witness[f]
 #ifndef NO_RUN_CHECK
-  :: witness[f] && noted[f].any && noted[f].of != heard[f].of -> age = UNKNOWN
+  :: witness[f] && noted[f].any && noted[f].start != heard[f].start -> age = UNKNOWN
 #endif
   :: witness[f] && !noted[f].any ->
 #ifndef NO_UNKNOWN_AGE
@@ -70,7 +70,7 @@ active [2] proctype follower() {
 end:
   do
   :: d_step { open[f] -> open[f] = false; late[f] = roundAfter;
-       sent[f].any = true; sent[f].of = runOf[f]; sent[f].time = clock[f]; sent[f].asked = askedAt }
+       sent[f].any = true; sent[f].start = runOf[f]; sent[f].time = clock[f]; sent[f].asked = askedAt }
   :: d_step { sent[f].any -> copy(heard[f], sent[f]);
 #ifdef NO_ROUND_AFTER_ARRIVAL
        witness[f] = true

@@ -53,15 +53,22 @@ func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
 	w.cut("the followers hear only their leader", pause+time.Second, func(from, to *machine) bool {
 		return slices.Contains(followers, to) && from != leader.machine
 	})
-	w.cut("the leader hears only its followers", pause+time.Second, func(from, to *machine) bool {
-		return to == leader.machine && !slices.Contains(followers, from)
-	})
 	resumeAt := w.now + pause
+	for _, m := range w.machines {
+		if !slices.Contains(w.holders(index), m) {
+			m.links[leader.machine.number].busyUntil = resumeAt + 100*time.Millisecond
+		}
+	}
 	leader.machine.stopClocks(pause)
 	leader.freeze(pause)
 	w.sleep(3 * time.Second)
-	if !w.signsUp(id, "new") {
-		t.Fatal("the email was not changed")
+	record, changed := fields{"email": "new"}, false
+	if definition.Unique {
+		record = fields{} // A claim would have to wait for the leader.
+	}
+	w.newClient("writer").write(w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, record), func(r *api.WriteReply) { changed = r != nil })
+	if w.await("the change", func() bool { return changed }); w.now >= resumeAt {
+		t.Fatal("the change waited for the pause")
 	}
 	changedAt := w.now
 	w.sleep(resumeAt - w.now - time.Millisecond)
@@ -72,6 +79,9 @@ func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
 
 	if page := pages["old"]; page == nil || len(page.Records) > 0 {
 		t.Errorf("the old email gets %v", page)
+	}
+	if definition.Unique {
+		return
 	}
 	if page := pages["new"]; page == nil || len(page.Records) == 0 && page.LagMs != nil && int64(*page.LagMs) < behind.Milliseconds() {
 		t.Errorf("%v after the change, the new email gets %v", behind, page)

@@ -44,7 +44,7 @@ inline ageBy(f) {
   fi
 }
 
-active proctype time() {
+active proctype clocks() {
   select (stops : 0 .. 1);
 end:
   do

@@ -244,9 +244,9 @@ paths:
               required: [by]
               properties:
                 by: {type: string, enum: [caller, key, value]}
-                table: {type: string, description: "Unless empty, only this table and its indexes count."}
-                limit: {type: integer, minimum: 0, maximum: 100, description: 0 stands for 20.}
-                timeout_ms: {type: integer, minimum: 0, maximum: 4294967295}
+                table: {type: [string, "null"], description: "Unless empty, only this table and its indexes count."}
+                limit: {type: [integer, "null"], minimum: 0, maximum: 100, description: 0 stands for 20.}
+                timeout_ms: {$ref: "#/components/schemas/Count"}
       responses:
         "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}}
         default: *error

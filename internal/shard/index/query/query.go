@@ -280,7 +280,7 @@ func (s *Server) answerPage(req *shard.Request, p plan, whole page) {
 	answer := s.answerOf(whole, p.Plan)
 	answer.Relays = s.hotspots.Relays(p.Value)
 	s.recycle(whole)
-	reply := func() { req.Reply(&answer.reply) }
+	reply := &answer.reply
 	if answer.Cursor == "" && answer.PreviousCursor == "" {
 		s.entries.Confirm(req, reply)
 	} else {
@@ -297,7 +297,7 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 		s.scanBucket(req, p, func(part page) {
 			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}
 			s.recycle(part)
-			s.confirmCursor(req, p, func() { req.Reply(reply) })
+			s.confirmCursor(req, p, reply)
 		})
 	})
 }

@@ -74,7 +74,7 @@ func (s *Server) stampOf(pg page, p plan) (stamp schema.Stamp, ok bool) {
 }
 
 // confirmCursor is Entries.Confirm for a page that may be given a cursor.
-func (s *Server) confirmCursor(req *shard.Request, p plan, reply func()) {
+func (s *Server) confirmCursor(req *shard.Request, p plan, reply *wire.Reply) {
 	if p.Exact() && len(s.entries.UnloggedMoves(p.Value)) > 0 {
 		s.entries.Flush(req, func() { s.entries.Confirm(req, reply) })
 	} else {

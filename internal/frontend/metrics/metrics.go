@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/usage"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -30,6 +31,7 @@ const maxScrapes = 4
 // Sources are the parts of a node that metrics are read from.
 type Sources struct {
 	Requests *Requests
+	Meters   []*usage.Meter
 	Host     interface {
 		Stats() host.Stats
 		Disk() *api.Disk
@@ -66,6 +68,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	reports, replicas := c.Host.Reports()
 	scrape(out).gauge("replicas", "Replicas on this node.", float64(replicas), nil)
+	scrape(out).tableWaits(usage.SumWaits(c.Meters, c.Host.View()))
 	scrape(out).shards(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
 	scrape(out).storage(c.Sources)

@@ -45,7 +45,9 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), w.countOpen(req, respond))
+	now := h.cfg.Clock.Now()
+	r := shard.NewRequest(req, shard.Address{}, now+timeoutOf(req), w.countOpen(req, respond))
+	r.Timeline.Arrive(now)
 	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
 	serve := func() {
 		w.lane.Foreground(req.Account)
@@ -188,7 +190,8 @@ func (h *Host) endpointOf(e *wire.Envelope) *endpoint {
 	return h.workerOf(e.ToShard).endpoint
 }
 
-func (h *Host) deadline(req *wire.Request) time.Duration {
-	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
-	return h.cfg.Clock.Now() + min(timeout, maxTimeout)
+func (h *Host) deadline(req *wire.Request) time.Duration { return h.cfg.Clock.Now() + timeoutOf(req) }
+
+func timeoutOf(req *wire.Request) time.Duration {
+	return min(cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout), maxTimeout)
 }

@@ -49,6 +49,7 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		done()
 		return
 	}
+	req.Timeline.Await(shard.AwaitsReplicas, t.r.set.Lane)
 	t.afterRound(done)
 	if waiting := t.rounds.waiting; req.ForClient() {
 		waiting[len(waiting)-1].req = req

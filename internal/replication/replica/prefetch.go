@@ -67,6 +67,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if read == nil {
 		return false
 	}
+	req.Timeline.Await(shard.AwaitsDisk, s.Lane)
 	r.countPlace(req)
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
@@ -90,7 +91,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 			s.Meter.Add(r.shard, req.Request, took)
 			if !req.Answered() {
 				req.Prefetched = reads
-				s.Meter.Resume(r.shard, req.Request, func() { reads.Use(func() { r.serve(req) }) })
+				s.Meter.Resume(r.shard, req, func() { reads.Use(func() { r.serve(req) }) })
 			}
 			q.start(s.Lane)
 		})

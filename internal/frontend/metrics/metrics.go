@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/usage"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -34,6 +35,7 @@ type Sources struct {
 	Meters   []*usage.Meter
 	Host     interface {
 		Stats() host.Stats
+		Causes() *cause.Counts
 		Disk() *api.Disk
 		View() *topology.View
 		Reports() (reports []*wire.Report, replicas int)
@@ -71,6 +73,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	scrape(out).tableWaits(usage.SumWaits(c.Meters, c.Host.View()))
 	scrape(out).shards(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
+	scrape(out).causes(c.Host.Causes())
 	scrape(out).storage(c.Sources)
 	if c.Clients != nil {
 		connections, bytes := c.Clients()

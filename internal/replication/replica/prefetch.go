@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -75,7 +76,8 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if req.Priority() == wire.Urgent {
 		q, offload = &s.prefetcher.urgent, (*sched.Lane).OffloadUrgent
 	}
-	q.waiting = append(q.waiting, prefetch{req, s.Lane.Now(), func() {
+	since := s.Lane.Now()
+	q.waiting = append(q.waiting, prefetch{req, since, func() {
 		if req.Answered() {
 			return
 		}
@@ -90,6 +92,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 			q.running--
 			s.Meter.Add(r.shard, req.Request, took)
 			if !req.Answered() {
+				s.Lane.Causes().Wait(req.Class(), cause.DiskReads, s.Lane.Now()-since)
 				req.Prefetched = reads
 				s.Meter.Resume(r.shard, req, func() { reads.Use(func() { r.serve(req) }) })
 			}

@@ -218,7 +218,7 @@ func TestMalformedRequestsAreChargedToTheirCaller(t *testing.T) {
 			t.Errorf("a row is named %q", row.Name)
 		}
 	}
-	near(t, "the time of one kind of call", l.top(api.TopRequest_CALLER)[0].Time, 0.1, 0)
+	near(t, "the time of one kind of call", l.top(api.TopRequest_CALLER)[0].Time, 1000*longPiece.Seconds(), 0)
 }
 
 // mix has gets, puts and queries of many keys and callers.

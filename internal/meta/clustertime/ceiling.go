@@ -47,7 +47,9 @@ func (c *Ceiling) Follow(now time.Duration, cluster time.Time, byMost bool) {
 }
 
 // Exceeded reports whether the cluster's clocks have jumped beyond the ceiling.
-func (c *Ceiling) Exceeded(cluster time.Time) bool { return !c.Origin.IsZero() && cluster.After(c.Origin) }
+func (c *Ceiling) Exceeded(cluster time.Time) bool {
+	return !c.Origin.IsZero() && cluster.After(c.Origin)
+}
 
 // Accept takes the cluster's time for true.
 func (c *Ceiling) Accept(cluster time.Time) { c.Origin = later(c.Origin, cluster.Add(tolerance)) }

@@ -12,33 +12,33 @@
 #define MAX 2
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
-typedef State { byte process, start, position, taken }
+typedef Stamp { byte process, start, position, taken }
 typedef Echo { byte process, position, taken, other; bool proves }
 #define copy(to, from) to.process = from.process; to.start = from.start; to.position = from.position; to.taken = from.taken
 
-State node, snapshot, late, heard, earlier, spare;
+Stamp node, snapshot, late, heard, earlier, spare;
 Echo echo;
 byte runs = 1;
 bool saved, resumed;
 bool knows;       /* the peer has heard of something that the snapshot lacks */
 bool knowsSync;   /* and of a sync */
 
-inline hear(s) {
+inline hear(stamp) {
   if
-  :: s.process != heard.process ->
+  :: stamp.process != heard.process ->
      if
-     :: s.process == earlier.process -> copy(spare, earlier)
-     :: else -> copy(spare, s)
+     :: stamp.process == earlier.process -> copy(spare, earlier)
+     :: else -> copy(spare, stamp)
      fi;
-     if :: s.process == earlier.process || heard.position >= earlier.position -> copy(earlier, heard) :: else fi;
+     if :: stamp.process == earlier.process || heard.position >= earlier.position -> copy(earlier, heard) :: else fi;
      copy(heard, spare); heard.start = 0;
      spare.process = 0; spare.start = 0; spare.position = 0; spare.taken = 0
   :: else
   fi;
 #ifdef NO_HIGHEST
-  heard.position = s.position; heard.taken = s.taken
+  heard.position = stamp.position; heard.taken = stamp.taken
 #else
-  heard.position = max(heard.position, s.position); heard.taken = max(heard.taken, s.taken)
+  heard.position = max(heard.position, stamp.position); heard.taken = max(heard.taken, stamp.taken)
 #endif
 }
 
@@ -58,11 +58,12 @@ inline hear(s) {
 #define echoedRunPassed(p) (p > node.start)
 #endif
 
-inline take(r, p, n, o, k) {
+inline take(itsRun, itsPosition, itsCount, othersPosition, due) {
   if
-  :: r == node.process && (p > node.position || tookMore(n) || otherRunPassed(o)) || r != node.process && echoedRunPassed(p) ->
+  :: itsRun == node.process && (itsPosition > node.position || tookMore(itsCount) || otherRunPassed(othersPosition)) ||
+     itsRun != node.process && echoedRunPassed(itsPosition) ->
      assert(resumed); goto recovers
-  :: else -> assert(!(k)); node.taken++
+  :: else -> assert(!(due)); node.taken++
   fi
 }
 

@@ -67,7 +67,6 @@ func rootCommand() *cobra.Command {
 		restoreCommand(),
 		replicasCommand(),
 		drainCommand(),
-		acceptTimeCommand(),
 		giveUpCommand(),
 		partialTransactionsCommand(),
 		apiKeyCommand(),

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -12,17 +13,8 @@ import (
 //
 //	format (1 byte) | length (2) | Lo | length (2) | Hi | the cursor in the table | checksum (4)
 //
-// It has the range because the first call may have narrowed that, by `after` or by a page's cursor. If the census ends an
-// exact walk, it has the second format, in which that page's cursor follows Hi, with its length.
-const censusFormat, walkCensusFormat = 2, 3
-
-// CensusPlace is how far a query's census has come.
-type CensusPlace struct {
-	// InTable is a cursor of the table, or empty at the beginning.
-	InTable []byte
-	// Walk, unless empty, is the cursor of the page after which the census counts. No row may cross it until the census ends.
-	Walk string
-}
+// It has the range because the first call may have narrowed that, by `after` or by a page's cursor.
+const censusFormat = 2
 
 // CensusPaths returns the paths of a record that RowsOf needs.
 func (p *Plan) CensusPaths() []string {
@@ -39,7 +31,7 @@ func (p *Plan) RowsOf(doc record.Doc) (rows uint64) {
 	key, _ := appendFields(nil, p.index.recordKey, doc, exactText) // A stored record has its key.
 	entries, _ := p.index.Entries(doc, key)                        // An unindexable one has no entry.
 	for _, e := range entries {
-		if inRange(e.Key, p.Lo, p.Hi) && p.Spans(e.Key) {
+		if bytes.Compare(e.Key, p.Lo) >= 0 && bytes.Compare(e.Key, p.Hi) < 0 && p.Spans(e.Key) {
 			rows++
 		}
 	}
@@ -52,41 +44,33 @@ func (p *Plan) Reaches(owner record.Doc) bool { return p.start.key == nil || p.R
 // IsCensusCursor tells the cursor of a census from that of a page.
 func IsCensusCursor(text string) bool {
 	b, _ := cursorEncoding.DecodeString(text)
-	return len(b) > 0 && (b[0] == censusFormat || b[0] == walkCensusFormat)
+	return len(b) > 0 && b[0] == censusFormat
 }
 
-// CensusCursor returns the cursor that goes on with the query's census.
-func (p *Plan) CensusCursor(at CensusPlace) string {
-	b, parts := []byte{censusFormat}, [][]byte{p.Lo, p.Hi}
-	if at.Walk != "" {
-		b[0], parts = walkCensusFormat, append(parts, []byte(at.Walk))
+// CensusCursor returns the cursor that goes on with the query's census from a cursor of the table, or begins it if that is empty.
+func (p *Plan) CensusCursor(inTable []byte) string {
+	b := []byte{censusFormat}
+	for _, edge := range [][]byte{p.Lo, p.Hi} {
+		b = append(binary.BigEndian.AppendUint16(b, uint16(len(edge))), edge...)
 	}
-	for _, part := range parts {
-		b = append(binary.BigEndian.AppendUint16(b, uint16(len(part))), part...)
-	}
-	b = append(b, at.InTable...)
+	b = append(b, inTable...)
 	return cursorEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, p.checksum(b)))
 }
 
-// ResumeCensus gives the plan the range of a census, and returns its place.
-func (p *Plan) ResumeCensus(text string) (CensusPlace, error) {
+// ResumeCensus gives the plan the range of a census, and returns the cursor in the table.
+func (p *Plan) ResumeCensus(text string) (inTable []byte, _ error) {
 	b, err := cursorEncoding.DecodeString(text)
 	end := len(b) - checksumSize
 	if err != nil || end < 1 || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
-		return CensusPlace{}, damagedCursor()
-	}
-	var walk []byte
-	parts := []*[]byte{&p.Lo, &p.Hi}
-	if b[0] == walkCensusFormat {
-		parts = append(parts, &walk)
+		return nil, damagedCursor()
 	}
 	b = b[1:end]
-	for _, part := range parts {
+	for _, edge := range []*[]byte{&p.Lo, &p.Hi} {
 		if len(b) < 2 || len(b) < 2+int(binary.BigEndian.Uint16(b)) {
-			return CensusPlace{}, damagedCursor()
+			return nil, damagedCursor()
 		}
 		next := 2 + int(binary.BigEndian.Uint16(b))
-		*part, b = b[2:next], b[next:]
+		*edge, b = b[2:next], b[next:]
 	}
-	return CensusPlace{InTable: b, Walk: string(walk)}, nil
+	return b, nil
 }

@@ -46,17 +46,14 @@ type touched struct {
 }
 
 func (t *touched) Set(key, value []byte) {
-	// The change log stays behind, and each replica cuts its batches in its own way. The record of moves stays too.
-	if key[0] != changePrefix && key[0] != movePrefix {
+	if key[0] != changePrefix { // The change log stays behind, and each replica cuts its batches in its own way.
 		t.keys = protowire.AppendBytes(t.keys, key)
 	}
 	t.Space.Set(key, value)
 }
 
 func (t *touched) Delete(key []byte) {
-	if key[0] != movePrefix {
-		t.keys = protowire.AppendBytes(t.keys, key)
-	}
+	t.keys = protowire.AppendBytes(t.keys, key)
 	t.Space.Delete(key)
 }
 

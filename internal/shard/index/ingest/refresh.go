@@ -123,18 +123,13 @@ func (in *Ingester) tickRefreshes(now time.Duration) {
 		past := time.Duration((uint64(in.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
 		sp.refreshAt = now + refreshInterval - past
 		if !sp.refreshing {
-			sp.refreshing = true
-			in.term.AwaitClocks(func() { in.refreshSpan(sp) })
+			in.refreshSpan(sp)
 		}
 	}
 }
 
 func (in *Ingester) refreshSpan(sp *span) {
-	sp.refreshing = false
-	if sp.replaced {
-		return
-	}
-	all, now, large := &wire.Refreshes{}, freshness.Start(in.term), !sp.direct && in.large()
+	all, now, large := &wire.Refreshes{}, freshness.Now(in.term), !sp.direct && in.large()
 	mayBeQuiet := large && in.mayBeQuiet(now)
 	if mayBeQuiet {
 		in.stirInTurn(sp)

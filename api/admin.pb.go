@@ -204,6 +204,7 @@ type AlterRequest struct {
 	//	*AlterRequest_Spread
 	//	*AlterRequest_DrainNode
 	//	*AlterRequest_UndrainNode
+	//	*AlterRequest_AcceptTimeMs
 	//	*AlterRequest_SetReplicas
 	//	*AlterRequest_Reshard
 	//	*AlterRequest_SetExpiry
@@ -350,6 +351,15 @@ func (x *AlterRequest) GetUndrainNode() string {
 		}
 	}
 	return ""
+}
+
+func (x *AlterRequest) GetAcceptTimeMs() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_AcceptTimeMs); ok {
+			return x.AcceptTimeMs
+		}
+	}
+	return 0
 }
 
 func (x *AlterRequest) GetSetReplicas() *SetReplicas {
@@ -520,6 +530,12 @@ type AlterRequest_UndrainNode struct {
 	UndrainNode string `protobuf:"bytes,9,opt,name=undrain_node,json=undrainNode,proto3,oneof"`
 }
 
+type AlterRequest_AcceptTimeMs struct {
+	// Says that this time has truly come, in milliseconds since 1970, so that deleting by time catches up with
+	// clocks that have jumped. It is INVALID if the cluster's clocks are over a minute ahead of that.
+	AcceptTimeMs int64 `protobuf:"varint,63,opt,name=accept_time_ms,json=acceptTimeMs,proto3,oneof"`
+}
+
 type AlterRequest_SetReplicas struct {
 	// Returns at once. The replicas are added or removed while the shards serve.
 	SetReplicas *SetReplicas `protobuf:"bytes,25,opt,name=set_replicas,json=setReplicas,proto3,oneof"`
@@ -580,6 +596,8 @@ func (*AlterRequest_Spread) isAlterRequest_Change() {}
 func (*AlterRequest_DrainNode) isAlterRequest_Change() {}
 
 func (*AlterRequest_UndrainNode) isAlterRequest_Change() {}
+
+func (*AlterRequest_AcceptTimeMs) isAlterRequest_Change() {}
 
 func (*AlterRequest_SetReplicas) isAlterRequest_Change() {}
 
@@ -2279,7 +2297,9 @@ type StatusReply struct {
 	// The data format that the cluster is at.
 	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// The backups, and then the consumers of change feeds. Each lag is as of now.
-	Progress      []*Progress `protobuf:"bytes,50,rep,name=progress,proto3" json:"progress,omitempty"`
+	Progress []*Progress `protobuf:"bytes,50,rep,name=progress,proto3" json:"progress,omitempty"`
+	// The time by which the cluster deletes, in milliseconds since 1970, or 0 if it has none yet. No jump of the clocks advances it.
+	AgreedTimeMs  int64 `protobuf:"varint,63,opt,name=agreed_time_ms,json=agreedTimeMs,proto3" json:"agreed_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,6 +2395,13 @@ func (x *StatusReply) GetProgress() []*Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *StatusReply) GetAgreedTimeMs() int64 {
+	if x != nil {
+		return x.AgreedTimeMs
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -3048,7 +3075,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd6\t\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xfe\t\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3062,7 +3089,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spread\x18\a \x01(\v2\x1c.ledgerline.v1.DeclareSpreadH\x00R\x06spread\x12\x1f\n" +
 	"\n" +
 	"drain_node\x18\b \x01(\tH\x00R\tdrainNode\x12#\n" +
-	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12?\n" +
+	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12&\n" +
+	"\x0eaccept_time_ms\x18? \x01(\x03H\x00R\facceptTimeMs\x12?\n" +
 	"\fset_replicas\x18\x19 \x01(\v2\x1a.ledgerline.v1.SetReplicasH\x00R\vsetReplicas\x122\n" +
 	"\areshard\x18# \x01(\v2\x16.ledgerline.v1.ReshardH\x00R\areshard\x129\n" +
 	"\n" +
@@ -3223,7 +3251,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\xe5\x02\n" +
+	"\rStatusRequest\"\x8b\x03\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -3234,7 +3262,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
-	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\"\xaf\x03\n" +
+	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
+	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -3481,6 +3510,7 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_Spread)(nil),
 		(*AlterRequest_DrainNode)(nil),
 		(*AlterRequest_UndrainNode)(nil),
+		(*AlterRequest_AcceptTimeMs)(nil),
 		(*AlterRequest_SetReplicas)(nil),
 		(*AlterRequest_Reshard)(nil),
 		(*AlterRequest_SetExpiry)(nil),

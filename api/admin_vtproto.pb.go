@@ -165,6 +165,15 @@ func (m *AlterRequest_UndrainNode) CloneVT() isAlterRequest_Change {
 	return r
 }
 
+func (m *AlterRequest_AcceptTimeMs) CloneVT() isAlterRequest_Change {
+	if m == nil {
+		return (*AlterRequest_AcceptTimeMs)(nil)
+	}
+	r := new(AlterRequest_AcceptTimeMs)
+	r.AcceptTimeMs = m.AcceptTimeMs
+	return r
+}
+
 func (m *AlterRequest_SetReplicas) CloneVT() isAlterRequest_Change {
 	if m == nil {
 		return (*AlterRequest_SetReplicas)(nil)
@@ -829,6 +838,7 @@ func (m *StatusReply) CloneVT() *StatusReply {
 	r.Cluster = m.Cluster
 	r.CatalogUp = m.CatalogUp
 	r.Format = m.Format
+	r.AgreedTimeMs = m.AgreedTimeMs
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -1614,6 +1624,23 @@ func (this *AlterRequest_FinishRestore) EqualVT(thatIface isAlterRequest_Change)
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *AlterRequest_AcceptTimeMs) EqualVT(thatIface isAlterRequest_Change) bool {
+	that, ok := thatIface.(*AlterRequest_AcceptTimeMs)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AcceptTimeMs != that.AcceptTimeMs {
+		return false
 	}
 	return true
 }
@@ -2526,6 +2553,9 @@ func (this *StatusReply) EqualVT(that *StatusReply) bool {
 			}
 		}
 	}
+	if this.AgreedTimeMs != that.AgreedTimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3400,6 +3430,20 @@ func (m *AlterRequest_FinishRestore) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i--
 		dAtA[i] = 0x9a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *AlterRequest_AcceptTimeMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AlterRequest_AcceptTimeMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptTimeMs))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xf8
 	return len(dAtA) - i, nil
 }
 func (m *CreateTable) MarshalVT() (dAtA []byte, err error) {
@@ -4970,6 +5014,13 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgreedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedTimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Progress) > 0 {
 		for iNdEx := len(m.Progress) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Progress[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6000,6 +6051,15 @@ func (m *AlterRequest_FinishRestore) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AlterRequest_AcceptTimeMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptTimeMs))
+	return n
+}
 func (m *CreateTable) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6660,6 +6720,9 @@ func (m *StatusReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AgreedTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7917,6 +7980,26 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &AlterRequest_FinishRestore{FinishRestore: v}
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptTimeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &AlterRequest_AcceptTimeMs{AcceptTimeMs: v}
 		case 115:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stamped", wireType)
@@ -12303,6 +12386,25 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedTimeMs", wireType)
+			}
+			m.AgreedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -413,6 +413,10 @@ components:
           # full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on
           # if the index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.
           full: *flag
+          # inexact has a query go on though a row has moved across its cursor, and a scan read its index instead of the table. It is off
+          # since the pages may then miss or repeat such a row. Turn it on for a list whose order keeps changing, or a sparse index of a
+          # large table. See journal/indexes/exact-walks.md.
+          inexact: *flag
         segment: *count
         segments: *count
         timeout_ms: *count

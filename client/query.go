@@ -27,12 +27,15 @@ type Query struct {
 	Full bool
 	// Project, unless nil, keeps only the values at these paths.
 	Project []string
-	// After, in place of a cursor, has the key and the indexed fields of a row. The page begins after it.
+	// After, in place of a cursor, has the key and the indexed fields of a row. The page begins after it, as a new walk.
 	After any
 	// Cursor is a page's Cursor, to go on after that page, or its PreviousCursor, to get the page before it.
 	Cursor string
 	// Tokens name writes that the rows must reflect, besides those of the session.
 	Tokens []string
+	// Inexact goes on from a cursor even if a row has moved across it, instead of failing. It is off since the walk may then miss or
+	// repeat that row. Turn it on to page through a list whose order keeps changing. See journal/indexes/exact-walks.md.
+	Inexact bool
 }
 
 // Bound is one end of a range. The zero Bound leaves that end open.
@@ -60,12 +63,13 @@ func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err
 		case page.Cursor == "", x.table.session != nil && x.table.session.tokenFor(x.table.name) != "":
 			return 0, api.Errorf(api.Error_NOT_CURRENT, "index %q has too many stale entries of that value for a lookup to be sure; try again", x.name)
 		}
-		q.Cursor = page.Cursor
+		q.Cursor, q.Inexact = page.Cursor, true // Any row will do, and finding none is an error anyway.
 	}
 }
 
 // Query yields every row, a page at a time, and stops after the first error.
-// A row whose sort fields change between two pages may be in both or in neither, even with a token.
+// A record that matches throughout comes exactly once. If a row has moved across the cursor between two pages, the walk ends
+// with [ErrCursorExpired], or with [ErrNotCurrent] if it has tokens, as a session's may. Begin it again, or set Inexact.
 func (x Index) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
 	return paged(q.Cursor, func(cursor string) (Page, error) {
 		next := q
@@ -127,6 +131,7 @@ func (q Query) request() (_ *api.QueryRequest, err error) {
 	}
 	req := &api.QueryRequest{
 		Descending: q.Descending, Limit: uint32(min(q.Limit, math.MaxInt32)), Full: q.Full, Project: q.Project, Cursor: q.Cursor, Tokens: q.Tokens,
+		Inexact: q.Inexact,
 	}
 	if req.Match, err = document(q.Match); err != nil {
 		return nil, err

@@ -20,6 +20,10 @@ type Scan struct {
 	Full    bool
 	Project []string
 	Cursor  string
+	// Inexact has the scan of an index read that index, and not its table, which is quicker by as much as the index is smaller.
+	// It is off since the pages may then miss or repeat a row whose indexed fields change. Turn it on for a sparse index of a
+	// large table. See journal/indexes/exact-walks.md.
+	Inexact bool
 }
 
 // Scan yields every record, a page at a time, and stops after the first error.
@@ -65,7 +69,7 @@ func (x Index) scan(ctx context.Context, s Scan, cursor string, count bool) (_ P
 	}
 	req := &api.ScanRequest{
 		Table: x.table.name, Index: x.name, Segment: uint32(s.Segment), Segments: uint32(s.Segments),
-		Limit: uint32(min(s.Limit, math.MaxInt32)), Full: s.Full, Project: s.Project, Count: count,
+		Limit: uint32(min(s.Limit, math.MaxInt32)), Full: s.Full, Project: s.Project, Count: count, Inexact: s.Inexact,
 	}
 	if req.Cursor, err = base64.RawURLEncoding.DecodeString(cursor); err != nil {
 		return Page{}, api.Errorf(api.Error_INVALID, "the cursor is damaged: pass it on exactly as the last page returned it")

@@ -7,8 +7,9 @@ FROM scratch
 COPY ledgerline /usr/bin/ledgerline
 # A new volume takes the owner of the directory that it covers.
 COPY --from=empty --chown=7100:7100 /empty /var/lib/ledgerline
+COPY --from=empty --chown=7100:7100 /empty /var/lib/ledgerline-notes
 COPY --from=empty --chown=7100:7100 /empty /tmp
-ENV PATH=/usr/bin
+ENV PATH=/usr/bin XDG_STATE_HOME=/var/lib/ledgerline-notes
 USER 7100:7100
 EXPOSE 7100 7101
 ENTRYPOINT ["ledgerline"]

@@ -28,25 +28,27 @@ services:
   init:
     profiles: [init]
     build: {context: ../bin, dockerfile: ../deploy/Dockerfile}
-    command: [init, --if-new, /var/lib/ledgerline/node]
-    volumes: [db1:/var/lib/ledgerline]
+    command: [init, /var/lib/ledgerline/node]
+    volumes: [db1:/var/lib/ledgerline, notes:/var/lib/ledgerline-notes]
   db1:
     <<: *node
     command: [--name=db1, --advertise=db1:7100]
     ports: ["127.0.0.1:7101:7101"]
-    volumes: [db1:/var/lib/ledgerline]
+    volumes: [db1:/var/lib/ledgerline, notes:/var/lib/ledgerline-notes]
   db2:
     <<: *node
     command: [--name=db2, --advertise=db2:7100]
     ports: ["127.0.0.1:7103:7101"]
-    volumes: [db2:/var/lib/ledgerline]
+    volumes: [db2:/var/lib/ledgerline, notes:/var/lib/ledgerline-notes]
   db3:
     <<: *node
     command: [--name=db3, --advertise=db3:7100]
     ports: ["127.0.0.1:7105:7101"]
-    volumes: [db3:/var/lib/ledgerline]
+    volumes: [db3:/var/lib/ledgerline, notes:/var/lib/ledgerline-notes]
 
 volumes:
   db1:
   db2:
   db3:
+  # This remembers the cluster, so that `init` begins no other if the rest are missing. `down --volumes` deletes them all.
+  notes:

@@ -38,12 +38,12 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: ledgerline}}}
       initContainers:
-        # The kubelet makes the host's directory for root alone.
+        # The kubelet makes the host's directories for root alone.
         - name: own-run-dir
           image: busybox
-          command: [chown, "7100", /run/ledgerline]
+          command: [chown, "7100", /run/ledgerline, /var/lib/ledgerline-notes]
           securityContext: {runAsUser: 0}
-          volumeMounts: [{name: run, mountPath: /run/ledgerline}]
+          volumeMounts: [{name: run, mountPath: /run/ledgerline}, {name: notes, mountPath: /var/lib/ledgerline-notes}]
       containers:
         - name: node
           image: ledgerline
@@ -59,6 +59,7 @@ spec:
             - --peers=db-0.ledgerline:7100,db-1.ledgerline:7100,db-2.ledgerline:7100
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: XDG_STATE_HOME, value: /var/lib/ledgerline-notes}
           readinessProbe:
             httpGet: {path: /readyz/rollout, port: 7101, scheme: HTTPS}
             periodSeconds: 2
@@ -69,11 +70,15 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/ledgerline}
             - {name: run, mountPath: /run/ledgerline}
+            - {name: notes, mountPath: /var/lib/ledgerline-notes}
             - {name: certs, mountPath: /etc/ledgerline/certs, readOnly: true}
       volumes:
         # The host's /run is in memory and outlasts the pod, so a new pod on the same host finds the marker.
         - name: run
           hostPath: {path: /run/ledgerline, type: DirectoryOrCreate}
+        # The host remembers the cluster, so that `init` begins no other on new, empty claims.
+        - name: notes
+          hostPath: {path: /var/lib/ledgerline-notes, type: DirectoryOrCreate}
         # One secret for each node: kubectl create secret generic db-0 --from-file certs/nodes/db-0.ledgerline
         # Every pod mounts them all. Have a CSI driver give each pod its own if one stolen host must not yield the rest.
         - name: certs

@@ -5,16 +5,16 @@
  * A snapshot reads its files unseen, and they are put back in place. Their owner changes.
  *
  * A directory that the node trusts at a start has every confirmed write. And it trusts the directory that was last its
- * own, unless that has been disowned or restored, or has lost its twin's change time.
+ * own, unless that has been disowned or restored, or its files were touched after a crash or beside a twin.
  *
- * Each step is atomic, the log has one segment, and the store has data format 4 or later.
+ * Each step is atomic, the log has one segment, and the store has data format 6 or later.
  *
  *   -DTWIN        the file system has no birth times or lasting inodes, so a twin's change time is the identity;
  *   -DELSEWHERE   the directories are on two machines, which share no notes, so the operator disowns the original;
  *   -DUNNAMED     no tenure is noted, as for a copy from 0.1.0, so the operator disowns an original that has run again.
  *
  *   -DNO_IDENTITY           a copy keeps the identity, as it would keep a time of modification;
- *   -DNO_WATERMARK          a log that was rewritten is not noticed;
+ *   -DNO_DEADLINE           a log that was rewritten is not noticed;
  *   -DNO_NOTE               the machine keeps no note of the directory that was left;
  *   -DNO_NAMING_ORIGINAL    a copy forgets its original when it renews its birthmark;
  *   -DNO_TENURE             the note names only the birthmark, which an original replaces if it runs again;
@@ -31,7 +31,8 @@ typedef Dir {
   byte is;          /* the one that the file system shows */
   byte tenure;
   byte writes, lastRun; /* of the log */
-  bool own, rewritten
+  bool own;
+  bool dated, late  /* the log has a deadline; its files were changed since the node wrote them */
 }
 
 Dir dir[2], snapshot;
@@ -60,7 +61,7 @@ bool noted[2 * STEPS + 2], touched[2];
 byte copiedFrom[2]; /* what the operator knows: the identity that a directory's files had when they were copied */
 
 inline assign(to, from) {
-  to.says = from.says; to.tenure = from.tenure; to.writes = from.writes; to.lastRun = from.lastRun; to.own = from.own
+  to.says = from.says; to.tenure = from.tenure; to.writes = from.writes; to.lastRun = from.lastRun; to.own = from.own; to.dated = from.dated
 }
 
 inline note() {
@@ -99,7 +100,7 @@ inline takeOver() {
 inline start(d) {
   running = d;
   original = (here.says == here.is -> 0 : here.says);
-  here.own = here.own && proven && !noted[here.says] && here.tenure == notedTenure && !here.rewritten;
+  here.own = here.own && proven && !noted[here.says] && here.tenure == notedTenure && (!here.dated || !here.late || vouched);
   assert(!here.own || here.writes == confirmed);
   assert(here.own || home != d || touched[d]);
 #ifdef NO_LATE_NOTE
@@ -110,12 +111,12 @@ inline start(d) {
   :: else -> home = (home == d -> NONE : home)
   fi;
   renew();
-  here.rewritten = false; here.lastRun = step; markedRun = step; markedEnd = here.writes
+  here.dated = true; here.late = false; here.lastRun = step; markedRun = step; markedEnd = here.writes
 }
 
 inline copy(from, to) {
   assign(dir[to], dir[from]);
-  copiedFrom[to] = dir[from].says; dir[to].rewritten = false; /* A log that has confirmed nothing yet has no watermark. */
+  copiedFrom[to] = dir[from].says; dir[to].late = true;
 #ifdef NO_IDENTITY
   dir[to].is = dir[from].is
 #else
@@ -124,8 +125,8 @@ inline copy(from, to) {
 }
 
 inline restore(d) {
-#ifndef NO_WATERMARK
-  dir[d].rewritten = dir[d].rewritten || dir[d].writes != snapshot.writes;
+#ifndef NO_DEADLINE
+  dir[d].late = dir[d].late || dir[d].writes != snapshot.writes;
 #endif
   assign(dir[d], snapshot);
   home = (home == d -> NONE : home); snapped = NONE
@@ -142,6 +143,8 @@ active proctype node() {
        :: running != NONE && here.own -> confirmed++; here.writes = confirmed; markedEnd = confirmed
        :: running != NONE && !here.own -> here.writes = confirmed; markedEnd = confirmed; takeOver(); renew()
        :: running != NONE -> running = NONE; original = 0
+       :: running != NONE -> renew(); here.dated = false; running = NONE; original = 0
+       :: running == NONE && home != NONE -> dir[home].late = true; touched[home] = touched[home] || dir[home].dated
        :: running = NONE; original = 0; markedRun = 0; markedEnd = 0
        :: running == NONE && home == 0 && dir[1].says == 0 -> copy(0, 1)
        :: running != NONE -> assign(snapshot, here); snapped = running

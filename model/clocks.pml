@@ -21,6 +21,14 @@
  *   -DNO_STEADINESS    a clock that was set during a node's round may vote against that node's;
  *   -DNO_NEW_ROUND     a round goes on when the node's own clock is set;
  *   -DNO_MAJORITY      a node takes the time of the first peer that answers.
+ *
+ * With -DJUMPS any number of wall clocks may be fast at once. Commits may then be dated wrongly, but the ceiling
+ * (clustertime/ceiling.go) still keeps the agreed time from being ahead. Nodes carry the ceiling for the next leader, and
+ * it is logged for when none does. No monotonic clock leaps here, since that and a jump together are time that has passed.
+ * Jumps that are small enough to pass for a delay or a short shutdown are left out.
+ *
+ *   -DNO_CEILING       the agreed time is whatever most clocks show;
+ *   -DNO_LOGGING       where no node has carried the ceiling, it begins again at the cluster's time.
  */
 #ifndef FAULTS
 #define FAULTS 3
@@ -40,6 +48,9 @@ bool inTurn[3];
 bool asking, unsteady[3];
 byte answer[3], peersTime;
 
+/* The leader's ceiling, and the one that each node carries. The one in the log is right. */
+byte ceiling, kept[3];
+
 hidden byte j, soFar, result;
 
 #define count(f, t)  ((f(0) == t) + (f(1) == t) + (f(2) == t))
@@ -58,6 +69,7 @@ hidden byte j, soFar, result;
 #define showing(i)   (inTurn[i] -> shown[i] : 0)
 #define knowing(i)   told[i]
 #define answering(i) (i == 1 -> wall[1] : (unsteady[i] && answer[i] != wall[1] -> 0 : answer[i]))
+#define keeping(i)   kept[i]
 #define onWall(i)    wall[i]
 #define later(t)     (t == 0 || t == FAST -> t : t + 1)
 
@@ -65,7 +77,7 @@ inline endRound() { asking = false; answer[0] = 0; answer[2] = 0; unsteady[0] = 
 
 inline forgetReadings() {
   for (j : 0 .. 2) { shown[j] = 0; carried[j] = 0; told[j] = 0; inTurn[j] = false }
-  cluster = 0
+  cluster = 0; ceiling = 0
 }
 
 inline forgetTime(i) {
@@ -107,8 +119,25 @@ inline heartbeat(i) {
 #define decides(f) (soFar != 0 || count(f, result) >= 2)
 #endif
 
+#ifdef NO_LOGGING
+#define logged cluster
+#else
+#define logged RIGHT
+#endif
+
+inline moveCeiling() {
+  soFar = 0;
+  ceiling = (ceiling != 0 -> ceiling : (any(keeping) > 0 -> median(keeping) : logged));
+  ceiling = (cluster < ceiling -> cluster : ceiling)
+}
+
 inline vote() {
+#if defined(JUMPS) && !defined(NO_CEILING)
+  moveCeiling();
+  assert(count(showing, FAST) < 2 || ceiling != FAST);
+#else
   assert(count(showing, FAST) < 2);
+#endif
   soFar = 0;
   soFar = (cluster != 0 || any(knowing) == 0 -> cluster : median(knowing));
   result = median(voting);
@@ -145,14 +174,19 @@ inline setClock(i, t) {
 
 active [3] proctype node() {
   do
+#ifdef JUMPS
+  :: d_step { faults < FAULTS -> faults++; setClock(_pid, FAST) }
+  :: d_step { ceiling != 0 -> kept[_pid] = ceiling }
+#else
   :: d_step { faults < FAULTS && mayGoWrong(_pid) -> faults++; setClock(_pid, FAST) }
   :: d_step { faults < FAULTS && mayGoWrong(_pid) -> faults++; setClock(_pid, SLOW) }
-  :: d_step { wall[_pid] != RIGHT -> setClock(_pid, RIGHT); unheard[_pid] = true }
   :: d_step { faults < FAULTS -> faults++; leap(_pid); skip }
-  :: d_step { faults < FAULTS -> faults++; forgetTime(_pid); skip }
+  :: d_step { sure[_pid] != 0 -> assert(sure[_pid] == RIGHT) }
+#endif
+  :: d_step { wall[_pid] != RIGHT -> setClock(_pid, RIGHT); unheard[_pid] = true }
+  :: d_step { faults < FAULTS -> faults++; forgetTime(_pid); kept[_pid] = 0 }
   :: d_step { heartbeat(_pid) }
   :: d_step { cluster != 0 -> forgetTime(_pid); sure[_pid] = cluster }
-  :: d_step { sure[_pid] != 0 -> assert(sure[_pid] == RIGHT) }
 #ifdef NO_WAITING
   :: d_step { sure[_pid] == 0 -> assert(wall[_pid] == RIGHT) }
 #endif

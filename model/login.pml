@@ -5,7 +5,7 @@
  *
  * A lookup trusts one entry at most, so only record 0's source grants leases.
  * It builds on two other models. From lease.pml: a source commits unmarked only while no lease of it is held or
- * on its way. From leader.pml: only the latest index leader passes a barrier. Each -DNO_* removes one rule, and must fail.
+ * on its way. Only the latest index leader passes a barrier. Each -DNO_* removes one rule, and must fail.
  */
 #ifndef ATTEMPTS
 #define ATTEMPTS 3

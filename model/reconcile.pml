@@ -2,7 +2,7 @@
  * A base shard is restored, and its unique index is not (docs/design.md, section 4). One record, and one value.
  * A get and then a login must agree on whether the record has the value, however late the index hears of the restore.
  *
- * Nothing is written after the restore. An index shard is one actor, which is what the barrier of its answer gives (leader.pml).
+ * Nothing is written after the restore. An index shard is one actor, which is what the barrier of its answer gives.
  * Each -DNO_* removes one rule, and must fail.
  */
 bool has;                         /* the restored record has the value */

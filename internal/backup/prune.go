@@ -201,22 +201,16 @@ func savePruned(ctx context.Context, s store.Store, first *archive.Manifest, atU
 	return nil, fmt.Errorf("%w; run the prune again", store.ErrChanged)
 }
 
-// KeepPruned prunes a backup now and then, until the context ends, so that it has the moments of at least some time.
-// Each prune writes the records of the changed tables again, so it waits for a quarter of that time in between.
-func KeepPruned(ctx context.Context, s store.Store, retain time.Duration, warn func(error)) {
-	for ; ctx.Err() == nil; sleep(ctx, retain/4) {
-		if _, err := PruneOlder(ctx, s, retain); err != nil && ctx.Err() == nil {
-			warn(fmt.Errorf("the backup could not be pruned: %w", err))
-		}
-	}
-}
-
 // PruneOlder keeps the moments of some time before now, or before the backup's end if that is earlier. So neither a
 // wrong clock nor a backup that has stopped can make it give up more.
 func PruneOlder(ctx context.Context, s store.Store, retain time.Duration) (Pruned, error) {
+	return pruneOlder(ctx, s, retain, time.Now())
+}
+
+func pruneOlder(ctx context.Context, s store.Store, retain time.Duration, now time.Time) (Pruned, error) {
 	m, err := archive.Load(ctx, s)
 	if err != nil {
 		return Pruned{}, err
 	}
-	return Prune(ctx, s, time.UnixMicro(min(time.Now().UnixMicro(), m.ThroughUs)).Add(-retain))
+	return Prune(ctx, s, time.UnixMicro(min(now.UnixMicro(), m.ThroughUs)).Add(-retain))
 }

@@ -82,8 +82,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 			}
 			// The table of a damaged file has been copied again, and only a prune gets rid of the earlier copy.
 			if _, damaged := errors.AsType[*archive.Damage](err); (err == nil || damaged) && *retain > 0 {
-				_, failure := backup.PruneOlder(ctx, place, *retain)
-				err = cmp.Or(err, failure)
+				err = cmp.Or(err, backup.Retain(ctx, r.Status, place, *retain))
 			}
 			return err
 		}
@@ -95,7 +94,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 			defer pruner.Wait()
 			pruning, stop := context.WithCancel(ctx)
 			defer stop()
-			pruner.Go(func() { backup.KeepPruned(pruning, place, *retain, options.Warn) })
+			pruner.Go(func() { backup.KeepPruned(pruning, r.Status, place, *retain, options.Warn) })
 		}
 		fmt.Fprintln(r.notes, "Following changes until Ctrl-C.")
 		err = b.Follow(ctx)

@@ -16,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/ledgerline/ledgerline/internal/node"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
@@ -53,8 +54,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			if !thisRestart().wait(cmd.Context()) {
 				return nil
 			}
-			// The operator has accepted the loss that was known, and not whatever was found since.
-			cfg.AcceptLoss = cfg.AcceptLoss && !restartedItself()
+			if cfg.AcceptLoss != "" && !datadir.IsLossName(cfg.AcceptLoss) {
+				return fmt.Errorf("--accept-data-loss %q: give the name of the loss, which the node logs when it stops for one", cfg.AcceptLoss)
+			}
 			began := time.Now()
 			cfg.Fatal = func(err error) {
 				if errors.Is(err, context.Canceled) {
@@ -93,9 +95,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: this node alone)")
 	// --accept-data-loss lets a damaged node start that has a shard's only replica. The gain was not measured. It is off since
-	// acknowledged writes are then gone. Turn it on for one start, if there is no backup, and after "ledgerline extract". See
+	// acknowledged writes are then gone. Give it if there is no backup, and after "ledgerline extract". See
 	// journal/bugs/bug-damaged-last-copies.md and journal/bugs/bug-word-outlasts-its-start.md.
-	f.BoolVar(&cfg.AcceptLoss, "accept-data-loss", false, "for one start: let a shard that has no other replica go on without what this disk has lost")
+	f.StringVar(&cfg.AcceptLoss, "accept-data-loss", "", "the `name` of a loss that has stopped the node: let shards with no other replica go on without it")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")
@@ -130,6 +132,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.Sizing.MergeAfter, "merge-after", 0, "how long shards must be small and quiet before they are merged, or a value cool before its spread ends (default 25h)")
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (default 350ms)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
+	f.DurationVar(&cfg.LogSlow, "log-slow", 0, "log the calls that take this long, in three lines a second at most (default 100ms)")
 	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "how often a busy node commits the writes that have come in; longer costs less CPU, and makes writes wait more (default 2ms)")
 	f.DurationVar(&cfg.CheckInterval, "check-interval", 0, "how often each shard's replicas compare checksums of their state (default 24h)")
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"sync"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -74,9 +75,10 @@ func (r *remote) showRow(found client.Row) error {
 func scanCommand() *cobra.Command {
 	var s client.Scan
 	cmd := &cobra.Command{
-		Use:     "scan TABLE [INDEX]",
-		Short:   "Page through a table or an index",
-		Long:    "Prints one page of a table's records, in no order that means anything.\nFor all of them, see `ledgerline export`.\n\n" + conditionHelp,
+		Use:   "scan TABLE [INDEX]",
+		Short: "Page through a table or an index",
+		Long: "Prints one page of a table's records, or of an index's rows, in no order that means anything.\n" +
+			"Only a page without a cursor is the last. For all records, see `ledgerline export`.\n\n" + conditionHelp,
 		Example: "  ledgerline scan accounts --limit 5\n  ledgerline scan orders --filter 'total>=100' --count",
 		Args:    argsFrom(1, 2),
 	}
@@ -87,6 +89,8 @@ func scanCommand() *cobra.Command {
 	flags.StringSliceVar(&s.Project, "project", nil, "print only the values at these paths")
 	flags.IntVar(&s.Segments, "segments", 0, "divide the rows into so many parts, which can be read side by side")
 	flags.IntVar(&s.Segment, "segment", 0, "read only this part, from 0")
+	// client.Scan says why this is off, and when to turn it on.
+	flags.BoolVar(&s.Inexact, "inexact", false, "read the index and not its table; pages may miss or repeat a row whose indexed fields change")
 	filter := flags.StringArray("filter", nil, "keep only rows that meet this CONDITION (may be repeated)")
 	count := flags.Bool("count", false, "print only how many rows there are in all pages")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
@@ -98,16 +102,28 @@ func scanCommand() *cobra.Command {
 			s.Limit = 0
 			return r.showCount(index.ScanCount(ctx, s))
 		}
-		scan := pageScan{Scan: s, read: index.ScanPage, count: index.ScanCount}
-		if len(args) > 1 {
-			scan.key = sync.OnceValue(func() []string { return keyOfRows(r.view(ctx), args[0], args[1]) })
+		result, err := index.ScanPage(ctx, s)
+		if err == nil && len(args) == 1 {
+			result, err = fillPage(ctx, index.ScanPage, s, result)
 		}
-		result, err := scan.page(ctx)
 		if err != nil {
 			return err
 		}
 		return r.show(newPage(result), func() { r.page(result, "") })
 	})
+}
+
+// fillPage goes on with a table's page that has stopped early, until it is full or the last.
+func fillPage(ctx context.Context, read func(context.Context, client.Scan) (client.Page, error), s client.Scan, page client.Page,
+) (_ client.Page, err error) {
+	limit := schema.PageLimit(uint32(min(s.Limit, schema.MaxLimit)))
+	for err == nil && page.StoppedEarly {
+		rows := page.Rows
+		s.Cursor, s.Limit = page.Cursor, limit-len(rows)
+		page, err = read(ctx, s)
+		page.Rows = slices.Concat(rows, page.Rows)
+	}
+	return page, err
 }
 
 func (p printer) showCount(count uint64, err error) error {
@@ -136,6 +152,8 @@ func queryCommand() *cobra.Command {
 	flags.IntVar(&q.Limit, "limit", defaultRows, "the size of the page, 1000 at most")
 	flags.StringVar(&q.Cursor, "cursor", "", "go on, or back, from the page that gave this")
 	flags.StringArrayVar(&q.Tokens, "token", nil, "reflect the write that gave this (may be repeated)")
+	// client.Query says why this is off, and when to turn it on.
+	flags.BoolVar(&q.Inexact, "inexact", false, "go on even if a row has moved across the cursor, and so is missed or repeated")
 	// --full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if
 	// the index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.
 	flags.BoolVar(&q.Full, "full", false, "print whole records, not only the fields that the index keeps")

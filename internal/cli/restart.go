@@ -50,9 +50,6 @@ func (r restart) next(err error, ranFor time.Duration) (restart, bool) {
 
 const signalDelay = 10 * time.Millisecond
 
-// restartedItself reports whether this process is one that restartToRepair has made.
-func restartedItself() bool { return os.Getenv(repairsVariable) != "" }
-
 func thisRestart() (r restart) {
 	r.repairs, _ = strconv.Atoi(os.Getenv(repairsVariable))
 	r.pause, _ = time.ParseDuration(os.Getenv(pauseVariable))

@@ -67,6 +67,7 @@ func rootCommand() *cobra.Command {
 		restoreCommand(),
 		replicasCommand(),
 		drainCommand(),
+		acceptTimeCommand(),
 		giveUpCommand(),
 		partialTransactionsCommand(),
 		apiKeyCommand(),

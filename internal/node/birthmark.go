@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
-// renewInterval is how soon a snapshot of the volume stops fitting. Until then only the watermark gives away a restore
+// renewInterval is how soon a snapshot of the volume stops fitting. Until then only the log's deadlines give away a restore
 // of its files. Each renewal costs three syncs.
 const renewInterval = 5 * time.Second
 
@@ -32,14 +32,13 @@ func (n *node) openBirthmark() error {
 }
 
 // judgeLog settles whether the directory is a copy, by what only its open log can show.
-func (n *node) judgeLog(logs *raftlog.Store) error {
+// Files that were rewritten have lost nothing if the marker vouches for them, as after a crash and a chown.
+func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
 	dir, lastRun := n.dataDir.LogDir(), host.LastRun(logs)
 	vouched, mayGoBack := n.marker.Vouches(lastRun, logs.FoundEnd()), n.dataDir.Format < version.Format4
 	stale := mayGoBack && lastRun != 0 && !vouched && !birthmark.SpeaksFor(dir, lastRun)
-	rewritten, err := birthmark.Rewritten(dir)
 	switch {
-	case err != nil:
-	case stale, rewritten && len(logs.Damage()) == 0: // A log that was cut short loses its watermark too, and counts as damaged.
+	case stale, rewritten && !vouched:
 		err = n.withRoom(func() error { return n.birthmark.SetOrigin(birthmark.Copied) })
 	case n.birthmark.Unproven():
 		if vouched {
@@ -61,8 +60,8 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
 			"the directory therefore counts as a copy after each reboot")
 	}
-	if rewritten {
-		return birthmark.ForgetWatermarks(dir)
+	if n.beforeFormat6() { // An earlier release would look for a reserved block in the segment that is noted.
+		return birthmark.ForgetSegment(dir)
 	}
 	return nil
 }
@@ -78,30 +77,54 @@ func (n *node) noteOriginal() {
 	}
 }
 
-// keepWatermark keeps the log from confirming a write that a restore in place could take back unnoticed.
-// Where the segment cannot be given a watermark, only a new birthmark at every sync ensures that.
-func (n *node) keepWatermark(logs *raftlog.Store) {
-	var marked uint32
-	var failure error
+func (n *node) beforeFormat6() bool { return n.savedFormat.Load() < version.Format6 }
+
+// logClock is the clock for the log's deadlines. It gives the zero time while the log can have none.
+func (n *node) logClock() func() time.Time {
+	datesChanges := birthmark.DatesChanges(n.dataDir.LogDir())
+	if !datesChanges && !n.birthmark.Blind() {
+		n.Log.Warn("this file system may not date changes by this machine's clock, so each commit takes three more syncs")
+	}
+	return func() time.Time {
+		if !datesChanges || n.beforeFormat6() {
+			return time.Time{}
+		}
+		return time.Now()
+	}
+}
+
+// guardAgainstRestores keeps the log from confirming a write that a restore in place could take back unnoticed.
+// Until the log has both deadlines and a note of its segment, only a new birthmark at every sync ensures that.
+func (n *node) guardAgainstRestores(logs *raftlog.Store, clock func() time.Time) {
+	var noted uint32
+	dated := !clock().IsZero()
 	logs.OnSync(func(durable uint64) {
 		segment := raftlog.SegmentOf(durable)
-		if segment == marked || n.birthmark.Blind() { // One blind birthmark is like another.
+		if segment == noted || n.birthmark.Blind() { // One blind birthmark is like another.
 			return
 		}
-		warned := failure != nil
-		if !errors.Is(failure, errors.ErrUnsupported) {
-			failure = birthmark.Watermark(logs.SegmentPath(segment))
+		if dated {
+			err := birthmark.NoteSegment(logs.SegmentPath(segment))
+			if err == nil || errors.Is(err, fs.ErrNotExist) { // A test keeps the log on another file system.
+				noted = segment
+			}
 		}
-		if failure == nil || errors.Is(failure, fs.ErrNotExist) { // A test keeps the log on another file system.
-			marked = segment
-		} else if !warned {
-			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes three more syncs", "error", failure)
-		}
-		// A snapshot from before the watermark must not fit either. The next sync tries again, and keepBirthmarkFresh logs a failure.
+		dated = !clock().IsZero() // If the format has just risen, only the next frame is sure to have a deadline.
+		// A snapshot from before the note must not fit either. The next sync tries again, and keepBirthmarkFresh logs a failure.
 		if n.birthmark.Renew() != nil {
-			marked = 0
+			noted = 0
 		}
 	})
+}
+
+// renewAtStop keeps every backup that was taken while the node ran from fitting, so the log needs no deadline any more.
+func (n *node) renewAtStop(logs *raftlog.Store) {
+	if !n.renewBirthmark() {
+		return
+	}
+	if err := logs.DropDeadline(); err != nil {
+		n.Log.Warn("cannot note the stop, so a change of the files' owner or modes could make the directory count as a copy", "error", err)
+	}
 }
 
 // renewBirthmark does not stop the node if it fails, as it may on a full disk. The former birthmark still says the same.
@@ -117,7 +140,7 @@ func (n *node) renewBirthmark() (renewed bool) {
 func (n *node) watchBirthmark(logs *raftlog.Store) (stop func()) {
 	watch, err := n.birthmark.Watch(func() { n.renewBirthmark() })
 	if err != nil {
-		n.Log.Warn("cannot see backups being made, so only the log's watermark would show a restore of a recent one", "error", err)
+		n.Log.Warn("cannot see backups being made, so only the log's change times would show a restore of a recent one", "error", err)
 		return func() {}
 	}
 	n.renewBirthmark() // A backup may have read it while the log was being opened.

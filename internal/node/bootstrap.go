@@ -64,6 +64,7 @@ func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
 	n.amendIdentity(func(self *wire.Identity) {
 		self.Initialized, self.SoughtBy = permission != "", stranger.GetNode().GetAddress()
 		self.Listening = time.Since(n.calledAt) < bootstrap.ListenTime
+		self.FormerCluster, self.Replaces = datadir.FormerCluster(n.Dir), n.dataDir.Replaces()
 	})
 	peers := n.identifyPeers(ctx, identifyTimeout, func(a bootstrap.Answer) bool { return a.GetCluster() != 0 })
 	select {

@@ -38,8 +38,8 @@ type Config struct {
 	Advertise, AdvertiseHTTP string
 	// Peers are the founders' gRPC addresses. With none, this node is the only founder.
 	Peers []string
-	// AcceptLoss lets a shard's only replica go on without what its disk has lost.
-	AcceptLoss bool
+	// AcceptLoss names the loss without which a shard's only replica may go on.
+	AcceptLoss string
 	// PeerProxy is an HTTP CONNECT proxy for all connections to other nodes.
 	PeerProxy string
 
@@ -62,6 +62,7 @@ type Config struct {
 	GiveUpWatch    time.Duration
 	Silence        time.Duration
 	ShedAfter      time.Duration
+	LogSlow        time.Duration
 	CommitInterval time.Duration
 	CheckInterval  time.Duration
 	IndexRateLimit int
@@ -98,7 +99,7 @@ func (c *Config) check() error {
 	case c.MemoryBytes < memory.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
 	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0,
-		c.GiveUpWatch < 0 || c.DiskReserveBytes < 0 || c.LongAbsence < 0 ||
+		c.GiveUpWatch < 0 || c.DiskReserveBytes < 0 || c.LongAbsence < 0 || c.LogSlow < 0 ||
 			c.Sizing.Bytes < 0 || c.Sizing.Load < 0 || c.Sizing.SplitAfter < 0 || c.Sizing.MergeAfter < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	case c.LogRetainBytes != 0 && c.LogRetainBytes < raftlog.MinRetainBytes:

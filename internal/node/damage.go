@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/storage/reread"
@@ -37,6 +39,25 @@ func Repairable(err error) bool {
 		return failed.Op == "read" || failed.Op == "open"
 	}
 	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt)
+}
+
+// hostFatal returns how the host stops the node. For a loss that no other replica can mend, that says how to accept it.
+func (n *node) hostFatal() func(error) {
+	nameLoss := sync.OnceValues(func() (name string, err error) { // Several lanes may find the loss at once.
+		err = n.withRoom(func() (err error) {
+			name, err = n.dataDir.NameLoss()
+			return err
+		})
+		return name, err
+	})
+	return func(err error) {
+		if errors.Is(err, replica.ErrLossNotAccepted) {
+			name, failure := nameLoss()
+			err = errors.Join(fmt.Errorf("%w; keep the data directory, and restore a backup, or save what can still be read with `ledgerline extract`, "+
+				"and start the node with `--accept-data-loss %s`, which goes on without what is lost", err, name), failure)
+		}
+		n.Fatal(err)
+	}
 }
 
 // keepLog does without the copy on a disk that lacks the room, since the replicas need that to be filled again.

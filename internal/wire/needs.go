@@ -51,9 +51,8 @@ func (r *Request) Bulk() bool {
 // Its caller may then make the ReadIndex round itself, while the request is on its way.
 func (r *Request) OnlyReads() bool { return r.GetRead() != nil }
 
-// MayUseLeaderLease reports whether a request's barrier may lean on the rate of clocks.
-// Lookups in an index may, and so may leave marks, which serve nothing else.
-func (r *Request) MayUseLeaderLease() bool {
+// ServesLookups reports whether a request is a query, a part of one, or a warning that queries depend on.
+func (r *Request) ServesLookups() bool {
 	switch op := r.GetOp().(type) {
 	case *Request_Query, *Request_Bucket, *Request_Relay:
 		return true

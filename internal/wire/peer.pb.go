@@ -36,7 +36,11 @@ type Identity struct {
 	// These are of a blank node. It has yet to listen for long enough to know that no cluster calls it.
 	Listening bool `protobuf:"varint,310,opt,name=listening,proto3" json:"listening,omitempty"`
 	// The address of a member of some cluster that has just sought a node of another name here.
-	SoughtBy      string `protobuf:"bytes,311,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
+	SoughtBy string `protobuf:"bytes,311,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
+	// The cluster that its machine remembers its directory to have belonged to, or 0.
+	FormerCluster uint64 `protobuf:"fixed64,320,opt,name=former_cluster,json=formerCluster,proto3" json:"former_cluster,omitempty"`
+	// The former clusters in whose place the operator has permitted a new one.
+	Replaces      []uint64 `protobuf:"fixed64,321,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +122,20 @@ func (x *Identity) GetSoughtBy() string {
 		return x.SoughtBy
 	}
 	return ""
+}
+
+func (x *Identity) GetFormerCluster() uint64 {
+	if x != nil {
+		return x.FormerCluster
+	}
+	return 0
+}
+
+func (x *Identity) GetReplaces() []uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 type DiscoverRequest struct {
@@ -483,7 +501,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x19internal/wire/usage.proto\"\xda\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\x1a\x19internal/wire/usage.proto\"\x9f\x02\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
@@ -491,7 +509,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bfounders\x18\x04 \x03(\tR\bfounders\x12 \n" +
 	"\vinitialized\x18\x0f \x01(\bR\vinitialized\x12\x1d\n" +
 	"\tlistening\x18\xb6\x02 \x01(\bR\tlistening\x12\x1c\n" +
-	"\tsought_by\x18\xb7\x02 \x01(\tR\bsoughtBy\"d\n" +
+	"\tsought_by\x18\xb7\x02 \x01(\tR\bsoughtBy\x12&\n" +
+	"\x0eformer_cluster\x18\xc0\x02 \x01(\x06R\rformerCluster\x12\x1b\n" +
+	"\breplaces\x18\xc1\x02 \x03(\x06R\breplaces\"d\n" +
 	"\x0fDiscoverRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\"\n" +
 	"\x06wanted\x18\x02 \x03(\rB\n" +

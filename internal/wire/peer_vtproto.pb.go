@@ -32,6 +32,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Initialized = m.Initialized
 	r.Listening = m.Listening
 	r.SoughtBy = m.SoughtBy
+	r.FormerCluster = m.FormerCluster
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -43,6 +44,11 @@ func (m *Identity) CloneVT() *Identity {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Founders = tmpContainer
+	}
+	if rhs := m.Replaces; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Replaces = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -230,6 +236,18 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	}
 	if this.SoughtBy != that.SoughtBy {
 		return false
+	}
+	if this.FormerCluster != that.FormerCluster {
+		return false
+	}
+	if len(this.Replaces) != len(that.Replaces) {
+		return false
+	}
+	for i, vx := range this.Replaces {
+		vy := that.Replaces[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -465,6 +483,25 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Replaces) > 0 {
+		for iNdEx := len(m.Replaces) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Replaces[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Replaces)*8))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.FormerCluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerCluster))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x81
 	}
 	if len(m.SoughtBy) > 0 {
 		i -= len(m.SoughtBy)
@@ -990,6 +1027,12 @@ func (m *Identity) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FormerCluster != 0 {
+		n += 10
+	}
+	if len(m.Replaces) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Replaces)*8)) + len(m.Replaces)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1355,6 +1398,68 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SoughtBy = stringValue
 			iNdEx = postIndex
+		case 320:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCluster", wireType)
+			}
+			m.FormerCluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 321:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Replaces = append(m.Replaces, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Replaces) == 0 {
+					m.Replaces = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Replaces = append(m.Replaces, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -312,8 +312,15 @@ type ReadIndex struct {
 	Current api.Term `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`
 	// In an answer: the hash of its crash vector. The answer counts only if the leader's is the same.
 	VectorHash uint64 `protobuf:"fixed64,7,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
-	// In a question: the leader asks for a promise. An answer repeats it if the promise is given.
-	Promise       *Asked `protobuf:"bytes,8,opt,name=promise,proto3" json:"promise,omitempty"`
+	// A leader of data format 5 or earlier asks for a promise not to vote, and takes an answer that repeats this for one.
+	Promise *Asked `protobuf:"bytes,8,opt,name=promise,proto3" json:"promise,omitempty"`
+	// The leader asks for the node's clock. `to` is 0 if that is all that it asks.
+	WantsClock bool `protobuf:"varint,9,opt,name=wants_clock,json=wantsClock,proto3" json:"wants_clock,omitempty"`
+	// When it asked, in nanoseconds on its monotonic clock. An answer repeats this.
+	AskedAt int64 `protobuf:"varint,10,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// In an answer: the node's monotonic clock, and the run with which that began.
+	Clock         int64  `protobuf:"varint,11,opt,name=clock,proto3" json:"clock,omitempty"`
+	Run           uint64 `protobuf:"fixed64,12,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +409,34 @@ func (x *ReadIndex) GetPromise() *Asked {
 		return x.Promise
 	}
 	return nil
+}
+
+func (x *ReadIndex) GetWantsClock() bool {
+	if x != nil {
+		return x.WantsClock
+	}
+	return false
+}
+
+func (x *ReadIndex) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *ReadIndex) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *ReadIndex) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 // Asked is when a leader asked for a promise, in nanoseconds by its two clocks.
@@ -2897,7 +2932,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8a\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xee\x02\n" +
 	"\tReadIndex\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -2907,7 +2942,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x06 \x01(\x04B\b\xca\xf3\x18\x04TermR\acurrent\x12\x1f\n" +
 	"\vvector_hash\x18\a \x01(\x06R\n" +
 	"vectorHash\x120\n" +
-	"\apromise\x18\b \x01(\v2\x16.ledgerline.wire.AskedR\apromise\"9\n" +
+	"\apromise\x18\b \x01(\v2\x16.ledgerline.wire.AskedR\apromise\x12\x1f\n" +
+	"\vwants_clock\x18\t \x01(\bR\n" +
+	"wantsClock\x12\x19\n" +
+	"\basked_at\x18\n" +
+	" \x01(\x03R\aaskedAt\x12\x14\n" +
+	"\x05clock\x18\v \x01(\x03R\x05clock\x12\x10\n" +
+	"\x03run\x18\f \x01(\x06R\x03run\"9\n" +
 	"\x05Asked\x12\x1c\n" +
 	"\tmonotonic\x18\x01 \x01(\x03R\tmonotonic\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x10R\x04wall\"x\n" +

@@ -311,6 +311,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An index's spreads vanished from its status during a hand-over](bug-spreads-vanish-at-a-hand-over.md)
 - [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
+- [A restore that truncates nothing passed for the node's own disk](bug-restore-that-truncates-nothing.md)
+- [A damaged `log.end` passed for a new one](bug-damaged-end-file.md)
+- [A start script began a second cluster while its volumes were missing](bug-init-in-a-start-script.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A give-up left half of each transaction, and named none](bug-half-a-transaction-unnamed.md)
 - [One jump of the clock at the catalog's leader expired live records](bug-clock-jump-at-the-catalog.md)
@@ -544,4 +547,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Kept refusals filled a full disk, and the memory of a node that caught up](bug-kept-refusals-take-disk-and-memory.md)
 - [A voter that had just been removed passed for a learner](bug-removed-voter-passes-for-a-learner.md)
 - [Dumps of PostgreSQL and MySQL were misread](bug-dumps-were-misread.md)
+- [Clocks that jumped ahead expired live records](bug-clocks-that-jump-ahead.md)
 - [Conditions read a path in several ways](bug-conditions-read-a-path-in-two-ways.md)

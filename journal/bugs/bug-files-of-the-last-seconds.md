@@ -17,7 +17,7 @@ A log that was cut short has lost its watermark too. It counts as damaged, as be
 
 **What is left.** A program that writes over the bytes without truncating, such as `dd conv=notrunc`, makes a block-exact snapshot. By reading, so does such a restore of a log that also has other damage.
 
-**Tests.** `TestFilesThatWereReadUnseenAreNoticedWhenPutBack` and `TestEveryWayToRewriteASegmentTakesItsWatermark`.
+**Tests.** `TestFilesThatWereReadUnseenAreNoticedWhenPutBack` and a test of the watermark alone.
 Three nodes also ran on ext4, XFS and btrfs. On each, three shutdowns of the file system with a `chown -R` raised no false alarm, and `cp -a`, `rsync` and `rsync --inplace` were each noticed. ZFS and NFS were not tried.
 
 **Cost.** Four more syncs for each segment, before its first frame is confirmed. Two more for each commit on ZFS, NFS and the like. A tool that defragments the segment between a crash and the next start may make the directory count as a copy.

@@ -11,7 +11,9 @@ Now it joins pages once two walks have found the same records, each once, and fo
 After eight walks it prints the first page with its cursor. That costs about three readings. It is a check and no proof: a page that
 is only a part of the scan can still lack a row that has crossed its cursor in both walks.
 
-**Test.** `TestTheScanOfAnIndexJoinsOnlyPagesThatHaveEachRecordOnce`, which failed without the check.
+**Test.** A unit test, which went with the joining, which failed without the check.
 
 The test of the last fixes found 4 of 20 full pages wrong, since any two of eight walks could agree on the same miss. A page that no count can
-judge is now joined only if the first two agree (`TestAFullPageIsNotJoinedOnceItsRowsWereSeenToMove`). Those can still miss or repeat the same row.
+judge is now joined only if the first two agree. Those can still miss or repeat the same row.
+
+**Since then.** [Exact walks](../indexes/exact-walks.md) have replaced this fix.

@@ -27,5 +27,7 @@ network delay after it, can so go unnoticed.
 for another's earlier move at the same shard, since its token stands for that too.
 
 **What is left.** A move is missed silently once it is forgotten (`TestAWalkWithATokenNoticesAMoveFromBeforeAFailover`). `after`,
-DynamoDB's keys, scans and local indexes have no stamp (`TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt`). Both tests are
+DynamoDB's keys, scans and local indexes have no stamp. Both tests are
 expected failures.
+
+**Since then.** [Exact walks](../indexes/exact-walks.md) have replaced this fix.

@@ -41,4 +41,6 @@ The counts are measured. The explanations are inferred from them, and none has b
 
 - The slow node shares as few shards as possible with the lost ones. Otherwise a majority would need it throughout, and no policy could pass it over.
 - Waits for tokens, source leases, barriers, latches, followers and the pacing of snapshots are not counted yet.
-- The simulation can set an engine behind, but only a directed test does. Random schedules have no slow CPUs, slow reads or such engines, and reads that a lane makes without prefetching are not flagged.
+- A quarter of the simulation's schedules with random faults have starved processes, slow reads or engines that are behind. Work there still takes no CPU time, so
+  load alone overloads nothing. A lane's slow read stops its whole process, and a prefetch is taken to cover all of its request's reads.
+- When whoever leads a shard is starved, all three simulated nodes fall sick. The leader moved 23 times in 30 s at network delays of up to 0.1 ms, and 18 times at 5 ms.

@@ -15,15 +15,12 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A move leaves a directory without `disown` | `TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine`, `TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted`* | |
 | Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
 | A snapshot of a machine's memory | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
-| Damage to a log's end and to `log.end` | `TestDamageToTheLastFrameAndToTheEndFileIsReported`* | The loss in a whole cluster. The test has one log. |
 | `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
 
 ## Wrong answers
 
 | Entry | Test | Not shown |
 |---|---|---|
-| A walk misses a row | `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt`, `TestAWalkWithATokenNoticesAMoveFromBeforeAFailover` | Scans, local indexes and spread values |
-| A walk repeats a row | `TestAWalkHasARowOnceThoughItMovesAhead`* | |
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
 | An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
@@ -76,6 +73,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
 | Bulk work stops while the engine is behind | `TestABuildEndsWhileTheEngineStaysSlightlyBehind` | Imports and exports |
+| Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores |
 | Nodes fall sick in turn | `TestAShardThatSlowsEveryLeaderStaysWhereItIs` | |
 | A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
 | Builds and resharding fail requests | `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` | |

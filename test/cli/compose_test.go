@@ -36,7 +36,7 @@ func TestTheComposeFileBeginsAClusterOnlyWhenAsked(t *testing.T) {
 	args := compose.Services["init"].Command
 	for _, dir := range []string{fresh, used} {
 		args[len(args)-1] = dir
-		if out, err := exec.CommandContext(t.Context(), localtest.Binary(t), args...).CombinedOutput(); err != nil {
+		if out, err := exec.CommandContext(t.Context(), localtest.Binary(t), args...).CombinedOutput(); (err == nil) != (dir == fresh) {
 			t.Fatalf("%v: %v\n%s", args, err, out)
 		}
 	}

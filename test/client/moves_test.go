@@ -97,7 +97,7 @@ func TestRepliesAmidMovingRows(t *testing.T) {
 			}
 		}
 		for _, name := range []string{"global", "local"} {
-			req, n := &api.ScanRequest{Table: "orders", Index: name, Count: true, After: r.jsonDoc(`"shop":1,"due":-1,"id":0`)}, uint64(0)
+			req, n := &api.ScanRequest{Table: "orders", Index: name, Count: true, Inexact: true, After: r.jsonDoc(`"shop":1,"due":-1,"id":0`)}, uint64(0)
 			for more := true; more; more = len(req.Cursor) > 0 {
 				page, err := r.client.Scan(ctx, req)
 				if err != nil {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // writeOffLosses forgets the accounts that are gone, and returns how many those are. The index must have just the others.
@@ -79,16 +81,42 @@ func TestALoneNodeGoesOnWithTheOperatorsConsent(t *testing.T) {
 				l.awaitExit(a, "--accept-data-loss")
 			}
 
-			flags = append([]string{"--accept-data-loss"}, variant.flags...)
+			log, err := os.ReadFile(l.Nodes()[a].Log)
+			must(t, err)
+			flags = append([]string{"--accept-data-loss", string(regexp.MustCompile(`loss-\w{16}`).Find(log))}, variant.flags...)
 			l.restart(a)
 			if lost := l.writeOffLosses(); variant.whole && lost > 0 {
 				t.Fatalf("%d accounts are lost", lost)
 			}
 			l.write(30)
-			flags = variant.flags
 			l.restart(a)
 			l.verify()
+
+			// The consent is still among the flags.
+			l.Terminate(a)
+			remove(l, "log")
+			_ = l.Restart(a)
+			l.awaitExit(a, "--accept-data-loss")
 		})
+	}
+}
+
+// Without log.end, only the marker can show that the log has not lost its end too.
+func TestALoneNodeWithoutItsEndFileGoesOnOnlyIfItsMarkerVouches(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	l := &lab{ledger: newLedger(t, cluster.Addresses(), 100), Cluster: cluster}
+	end := filepath.Join(l.Nodes()[a].Dir, "log.end")
+	l.write(10)
+	l.Kill(a)
+	must(t, os.Remove(end))
+	l.restart(a)
+	l.verify()
+	l.PowerOff(a)
+	must(t, os.Remove(end))
+	for range 2 {
+		_ = l.Restart(a)
+		l.awaitExit(a, "--accept-data-loss")
 	}
 }
 
@@ -101,7 +129,12 @@ func TestTheOperatorsConsentDoesNotOutlastARestartForDamage(t *testing.T) {
 	l.write(300)
 	l.Terminate(a)
 	l.damage(a, "data/*.sst", rot)
-	flags = append([]string{"--accept-data-loss"}, smallLog...)
+	dir, err := datadir.Open(l.Nodes()[a].Dir, l.Nodes()[a].Name)
+	must(t, err)
+	earlier, err := dir.NameLoss()
+	dir.Close()
+	must(t, err)
+	flags = append([]string{"--accept-data-loss", earlier}, smallLog...)
 	_ = l.Restart(a) // It may have stopped by then.
 	eventually(t, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

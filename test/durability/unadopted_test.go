@@ -227,27 +227,68 @@ func TestANodeWithADamagedBirthmarkCatchesUpUnaided(t *testing.T) {
 
 // To the node, files that are read after its crash are like those of a snapshot from just before.
 func TestFilesThatWereReadUnseenAreNoticedWhenPutBack(t *testing.T) {
-	needWatermarks(t)
-	l := newLab(t, 3, 100)
-	l.write(1)
-	l.cutPower()
-	for _, n := range l.Nodes() {
-		snapshot := t.TempDir()
-		must(t, os.CopyFS(snapshot, os.DirFS(n.Dir)))
-		must(t, local.RestoreOver(n.Dir, snapshot))
-	}
-	for range 2 { // The first start must not make them pass for the nodes' own.
-		l.restart(a, b, c)
-		l.awaitStatus(asksToAdopt("3 nodes"))
+	t.Parallel()
+	for name, restore := range map[string]func(dir, backup string) error{"truncated": local.RestoreOver, "written over": writeOver} {
+		t.Run(name, func(t *testing.T) {
+			needChangeTimes(t)
+			l := newLab(t, 3, 100)
+			l.write(1)
+			l.cutPower()
+			for _, n := range l.Nodes() {
+				snapshot := t.TempDir()
+				must(t, os.CopyFS(snapshot, os.DirFS(n.Dir)))
+				must(t, restore(n.Dir, snapshot))
+			}
+			for range 2 { // The first start must not make them pass for the nodes' own.
+				l.restart(a, b, c)
+				l.awaitStatus(asksToAdopt("3 nodes"))
+			}
+		})
 	}
 }
 
-func needWatermarks(t *testing.T) {
-	segment := filepath.Join(t.TempDir(), "1.log")
-	must(t, os.WriteFile(segment, nil, 0o600))
-	err := birthmark.Watermark(segment)
-	if files, _ := os.ReadDir(filepath.Dir(segment)); err != nil || len(files) == 1 {
-		needs.Met(t, "a file system with watermarks", errors.Join(errors.ErrUnsupported, err))
+// writeOver restores only the bytes of the log, and neither truncates nor replaces a file, as restic does.
+func writeOver(dir, backup string) error {
+	segments, _ := fs.Glob(os.DirFS(backup), "log/*.log")
+	for _, name := range append(segments, "log.end") {
+		data, err := os.ReadFile(filepath.Join(backup, name))
+		if err != nil {
+			return err
+		}
+		file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(data)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A start script may set the files' owner at every start.
+func TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy(t *testing.T) {
+	l := newLab(t, 3, 100)
+	for _, stop := range []func(int){l.Kill, func(node int) { l.Terminate(node); l.PowerOff(node) }} {
+		l.write(1)
+		for node := range l.Nodes() {
+			stop(node)
+		}
+		for _, n := range l.Nodes() {
+			must(t, filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, err error) error {
+				return errors.Join(err, os.Chown(path, os.Getuid(), os.Getgid()))
+			}))
+		}
+		l.restart(a, b, c)
+		l.awaitStatus(healthy)
+		l.verify()
+	}
+}
+
+func needChangeTimes(t *testing.T) {
+	if !birthmark.DatesChanges(t.TempDir()) {
+		needs.Met(t, "a local file system", errors.ErrUnsupported)
 	}
 }
 
@@ -265,15 +306,15 @@ func TestABackupThatIsMixedWithLaterFilesIsNotAdopted(t *testing.T) {
 }
 
 func TestABackupOfTheSameRunIsNotAdoptedAmongLaterSegments(t *testing.T) {
-	needWatermarks(t)
+	needChangeTimes(t)
 	l := newLab(t, 3, largeNote, smallLog...)
 	dir, backup := l.Nodes()[a].Dir, t.TempDir()
-	watermarks := func(dir string) []string {
-		notes, _ := fs.Glob(os.DirFS(dir), "log/"+birthmark.WatermarkPrefix+"*")
+	segmentNotes := func(dir string) []string {
+		notes, _ := fs.Glob(os.DirFS(dir), "log/"+birthmark.SegmentNotePrefix+"*")
 		return notes
 	}
 	eventually(t, func() error { return local.RestoreAsNewFiles(backup, dir) }) // This fails if the node deletes a file meanwhile.
-	for slices.ContainsFunc(watermarks(dir), func(note string) bool { return slices.Contains(watermarks(backup), note) }) {
+	for slices.ContainsFunc(segmentNotes(dir), func(note string) bool { return slices.Contains(segmentNotes(backup), note) }) {
 		l.write(20)
 	}
 	l.Terminate(a)

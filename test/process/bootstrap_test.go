@@ -30,6 +30,12 @@ func getThrough(n local.Node, table string) int {
 	return code
 }
 
+// initAgain permits a new cluster in the place of the one that an emptied directory has belonged to.
+func initAgain(t *testing.T, dir string) {
+	t.Helper()
+	run(t, localtest.Binary(t), "init", dir, "--replace", api.ClusterName(datadir.FormerCluster(dir))).succeeds(t)
+}
+
 // awaitRejoin polls a node until it serves the records. It must never deny them meanwhile.
 func awaitRejoin(t *testing.T, n local.Node) {
 	t.Helper()
@@ -51,7 +57,7 @@ func TestASoleFounderThatLosesItsDiskRejoins(t *testing.T) {
 	must(t, err)
 	eventually(t, "the drain", func() bool { return status(t, c).Nodes[0].Replicas == 0 })
 	wipe(t, cluster, 0)
-	run(t, localtest.Binary(t), "init", founder.Dir).succeeds(t) // By mistake.
+	initAgain(t, founder.Dir) // By mistake.
 	restart(t, cluster, 0)
 	awaitRejoin(t, founder)
 }
@@ -86,8 +92,10 @@ func TestAFounderThatWasWipedOnPurposeSaysHowToStartAfresh(t *testing.T) {
 	cluster.Kill(1)
 	wipe(t, cluster, 0)
 	restart(t, cluster, 0)
-	eventually(t, "the advice", func() bool { return strings.Contains(logOf(founder), "`ledgerline init "+founder.Dir+"`") })
-	run(t, localtest.Binary(t), "init", founder.Dir).succeeds(t)
+	eventually(t, "the advice", func() bool {
+		return strings.Contains(logOf(founder), "`ledgerline init "+founder.Dir+" --replace "+former+"`")
+	})
+	run(t, localtest.Binary(t), "init", founder.Dir, "--replace", former).succeeds(t)
 	eventually(t, "a new cluster", func() bool { return answers(founder, "/readyz") == http.StatusOK })
 
 	// Whoever knew the former cluster is kept out of it, and nobody else.
@@ -109,7 +117,7 @@ func TestTheDiskOfAnAbandonedClusterStopsNobody(t *testing.T) {
 	for i := range nodes {
 		wipe(t, cluster, i)
 	}
-	must(t, datadir.Init(nodes[1].Dir, datadir.Begin))
+	initAgain(t, nodes[1].Dir)
 	restart(t, cluster, 0, 1, 2)
 	for _, n := range nodes {
 		eventually(t, "a new cluster", func() bool { return answers(n, "/readyz") == http.StatusOK })
@@ -142,7 +150,10 @@ func TestAClusterBeginsOncePerInit(t *testing.T) {
 	if code := getThrough(n, "records"); code != http.StatusServiceUnavailable {
 		t.Errorf("a get gives %d", code)
 	}
-	run(t, binary, "init", n.Dir).succeeds(t)
+	run(t, binary, "init", n.Dir).refuses(t, "is mounted")
+	run(t, binary, "init", n.Dir, "--replace", "1").refuses(t, "is mounted")
+	run(t, binary, "init", n.Dir, "--replace", "all").refuses(t, "hexadecimal")
+	initAgain(t, n.Dir)
 	eventually(t, "a new cluster", func() bool { return getThrough(n, "records") == http.StatusNotFound })
 }
 

@@ -60,7 +60,7 @@ func TestBootstrapSurvivesACrashInTheMiddle(t *testing.T) {
 	for i := range nodes {
 		wipe(t, cluster, i)
 	}
-	run(t, localtest.Binary(t), "init", nodes[0].Dir).succeeds(t)
+	initAgain(t, nodes[0].Dir)
 	// A founder that cannot reach the others can be asked, but never hears of a genesis.
 	var deaf []*command
 	for _, n := range nodes[1:] {

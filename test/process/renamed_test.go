@@ -18,7 +18,7 @@ func TestInitBeginsNoSecondClusterUnderANewName(t *testing.T) {
 	first := cluster.Nodes()[0]
 	awaitHealth(t, connect(t, cluster), 3)
 	wipe(t, cluster, 0)
-	run(t, localtest.Binary(t), "init", first.Dir).succeeds(t)
+	initAgain(t, first.Dir)
 	argv := with(first, "--name", "renamed")
 	argv[slices.Index(argv, "--peers")+1] = cluster.Addresses()[0]
 	renamed := run(t, argv...)

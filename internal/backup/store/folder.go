@@ -184,17 +184,33 @@ func (f *folder) List(context.Context) (map[string]int64, error) {
 		return nil, err
 	}
 	defer root.Close()
+	sizes, err := listSubfolders(root.FS())
+	return sizes, f.explain(err)
+}
+
+func listSubfolders(root fs.FS) (map[string]int64, error) {
+	dirs, err := fs.ReadDir(root, ".")
+	if err != nil {
+		return nil, err
+	}
 	sizes := map[string]int64{}
-	dirs, err := fs.ReadDir(root.FS(), ".")
 	for _, dir := range dirs {
-		files, _ := fs.ReadDir(root.FS(), dir.Name()) // It may be a file, or a volume's lost+found.
+		files, err := fs.ReadDir(root, dir.Name())
+		// It may be a file, or a volume's lost+found.
+		if err != nil && dir.IsDir() && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		for _, file := range files {
-			if info, err := file.Info(); err == nil && !file.IsDir() { // A prune may have deleted it meanwhile.
+			switch info, err := file.Info(); {
+			case errors.Is(err, fs.ErrNotExist): // A prune has deleted it meanwhile.
+			case err != nil:
+				return nil, err
+			case !file.IsDir():
 				sizes[path.Join(dir.Name(), file.Name())] = info.Size()
 			}
 		}
 	}
-	return sizes, f.explain(err)
+	return sizes, nil
 }
 
 func (f *folder) Delete(_ context.Context, name string) error {

@@ -62,7 +62,7 @@ func Sample(ctx context.Context, cluster Cluster, table *api.Table, format uint3
 	}
 	for _, index := range table.Indexes {
 		if index.State == api.Index_READY && index.Definition.Unique && !version.Behind(format) {
-			if err := read(&api.ScanRequest{Table: table.Name, Index: index.Name, Limit: 10, Full: true}); err != nil {
+			if err := read(&api.ScanRequest{Table: table.Name, Index: index.Name, Limit: 10, Full: true, Inexact: true}); err != nil {
 				return nil, err
 			}
 		}

@@ -385,7 +385,7 @@ func (c *call) query(r *queryRequest) error {
 	}); err != nil {
 		return err
 	}
-	q.Full = read.whole()
+	q.Full, q.Inexact = read.whole(), q.Index != "" // ExclusiveStartKey cannot say when the page before was read.
 	c.answerQuery(read, q)
 	return nil
 }
@@ -547,6 +547,7 @@ func (c *call) scan(r *scanRequest) error {
 
 func (c *call) rowsOfScan(r *reading, q *api.ScanRequest, tokens []string) nextRows {
 	q.Full, q.Tokens = r.whole(), tokens
+	q.Inexact = q.Index != "" // Programs for DynamoDB scan a sparse index in order not to read its table.
 	if q.Cursor = cursorIn(q.After); q.Cursor != nil {
 		q.After = nil
 	}

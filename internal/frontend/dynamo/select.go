@@ -145,7 +145,7 @@ func (s *statement) queries(k keySchema) ([]*api.QueryRequest, error) {
 			}
 			tests[name] = keyTest{api.Condition_EQ, values[name][at : at+1]}
 		}
-		q := &api.QueryRequest{Table: s.Table, Index: text(s.Index)}
+		q := &api.QueryRequest{Table: s.Table, Index: text(s.Index), Inexact: s.Index != nil}
 		q.Descending = slices.ContainsFunc(k.sort, func(name string) bool { return down[name] })
 		if err := tests.bound(q, k); err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ type reading struct {
 	Project  []string   `json:"project"`
 	Count    bool       `json:"count"`
 	Full     bool       `json:"full"`
+	Inexact  bool       `json:"inexact"`
 }
 
 type queryBody struct {
@@ -66,7 +67,7 @@ func (b queryBody) request(t target) (*api.QueryRequest, error) {
 	return &api.QueryRequest{
 		Table: t.table, Index: t.index, Match: b.Match, Prefix: b.Prefix,
 		Lower: bound(b.Range.GT, b.Range.GTE), Upper: bound(b.Range.LT, b.Range.LTE),
-		Descending: b.Order != nil && *b.Order == "desc", Tokens: b.Tokens, Cursor: b.Cursor,
+		Descending: b.Order != nil && *b.Order == "desc", Tokens: b.Tokens, Cursor: b.Cursor, Inexact: b.Inexact,
 		Filter: filter.Conjuncts(), Limit: b.Limit, Full: b.Full, After: b.After, Project: b.Project, Count: b.Count, MaxBytes: b.MaxBytes,
 	}, err
 }

@@ -118,7 +118,7 @@ func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
 		return page{}, err
 	}
 	reply, err := s.backend.Scan(ctx, &api.ScanRequest{
-		Table: t.table, Index: t.index, Segment: b.Segment, Segments: b.Segments, Cursor: cursor,
+		Table: t.table, Index: t.index, Segment: b.Segment, Segments: b.Segments, Cursor: cursor, Inexact: b.Inexact,
 		Filter: filter, Limit: b.Limit, Full: b.Full, After: b.After, Project: b.Project, Count: b.Count, MaxBytes: b.MaxBytes,
 	})
 	return page{

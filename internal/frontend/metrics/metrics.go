@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/usage"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -31,6 +32,7 @@ const maxScrapes = 4
 // Sources are the parts of a node that metrics are read from.
 type Sources struct {
 	Requests *Requests
+	Meters   []*usage.Meter
 	Host     interface {
 		Stats() host.Stats
 		Causes() *cause.Counts
@@ -68,6 +70,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	reports, replicas := c.Host.Reports()
 	scrape(out).gauge("replicas", "Replicas on this node.", float64(replicas), nil)
+	scrape(out).tableWaits(usage.SumWaits(c.Meters, c.Host.View()))
 	scrape(out).shards(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
 	scrape(out).causes(c.Host.Causes())
@@ -95,7 +98,6 @@ func (s scrape) host(h host.Stats) {
 	s.counter("raft_entries", "Raft entries proposed.", h.Entries)
 	s.counter("raft_commands", "Commands proposed; an entry holds many.", h.Commands)
 	s.counter("raft_read_index_rounds", "Rounds that confirmed a leader for reads.", h.Rounds)
-	s.counter("raft_leased_reads", "Lookups and leave marks that needed no round, since their leader had a lease.", h.LeasedReads)
 	s.counter("index_fetches", "Fetches that index shards have sent to base shards.", h.Fetches)
 	s.counter("index_base_reads", "Reads at base shards that lookups needed, for rows that were marked or under no lease.", h.BaseReads)
 	s.counter("snapshots_sent", "Snapshots sent to replicas that are new or far behind.", h.SnapshotsSent)

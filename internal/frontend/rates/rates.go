@@ -21,6 +21,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -89,6 +90,7 @@ func (l *Limiter) Admit(view *topology.View, key *api.APIKey, calls float64, now
 		b.tokens -= calls
 		return nil
 	}
+	cause.Process.Refuse(cause.Unknown, cause.CallerRate)
 	refusal := api.Errorf(api.Error_OVERLOADED, "this API key may make %d calls a second; slow down and try again", key.Rate)
 	// A share that is small now will have grown within a second. The jitter parts those who were refused together.
 	lacking := 1 - b.tokens

@@ -133,7 +133,7 @@ func NameOf(view *topology.View, account quota.Account, known string) string {
 	case account.IsKey():
 		return cmp.Or(view.APIKey(uint32(account)).GetName(), "(a revoked key)")
 	}
-	return cmp.Or(known, fmt.Sprintf("(unknown caller %x)", uint64(account)))
+	return cmp.Or(known, fmt.Sprintf("(a caller of another node, %x)", uint64(account)))
 }
 
 func round(x float64, decimals int) float64 {

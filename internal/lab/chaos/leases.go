@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 )
 
@@ -17,6 +16,9 @@ import (
 // over a quarter fast, and a node is either one that is suspended or one whose wall clock jumps.
 
 const maxDrift = 25
+
+// electionTime is about how long it takes to replace a leader.
+const electionTime = 125 * time.Millisecond
 
 // setClocks does nothing to a node that was built without failpoints.
 func (n *nemesis) setClocks(fault failpoint.ClockFault, nodes ...int) (undo func()) {
@@ -71,18 +73,18 @@ func (n *nemesis) deposeUnderLease() (string, func()) {
 	leader, spared, needed := nodes[0], nodes[1:1+len(nodes)/2], nodes[1+len(nodes)/2:]
 	undos := []func(){n.forbidDetours(leader), target.Pester(leader), n.setClocks(failpoint.ClockFault{Drift: maxDrift}, nodes[1:]...)}
 
-	// These will have promised nothing by the time that the others lose the leader.
+	// These will be campaigning by the time that the others lose the leader.
 	for _, i := range spared {
 		undos = append(undos, n.CutBetween(leader, i))
 	}
-	time.Sleep(5 * lease.PromiseTime)
+	time.Sleep(5 * electionTime)
 
 	did, resume := n.distract(leader, needed)
 	_, lift := n.isolate(leader)
 	n.Network.Reset(leader)
-	time.Sleep(5 * lease.PromiseTime)
+	time.Sleep(5 * electionTime)
 	resume()
-	time.Sleep(2 * lease.PromiseTime)
+	time.Sleep(2 * electionTime)
 	lift()
 	for _, undo := range slices.Backward(undos) {
 		undo()
@@ -105,7 +107,7 @@ func (n *nemesis) distract(leader int, followers []int) (string, func()) {
 	case 3:
 		lift := n.Network.Apply(func(_, to int) (bool, time.Duration) { return to == leader, 0 })
 		awaitStop := meanwhile(func() { n.Cluster.Terminate(leader) })
-		time.Sleep(lease.PromiseTime)
+		time.Sleep(electionTime)
 		return "had " + name(leader) + " hand over while nothing reached it", func() {
 			awaitStop()
 			lift()

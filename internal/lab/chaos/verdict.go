@@ -19,7 +19,7 @@ import (
 
 // mixDemands is what a run of the mix must show. Faults are in force for about
 // three quarters of it, and many of them take a majority.
-var mixDemands = checker.Options{MinAnswered: 0.3, Audited: true, RealBounds: true}
+var mixDemands = checker.Options{MinAnswered: 0.3, Audited: true, RealBounds: true, ExactWalks: true}
 
 // record saves the history of a run in a new file, even if the run fails.
 func record(path string, run func(*history.Recorder) error) error {

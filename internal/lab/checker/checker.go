@@ -5,7 +5,7 @@
 // Versions put each record's writes in order, and the calls' times bound when
 // each version began and ended (life.go). Keys and unique values go to Porcupine
 // (keys.go, owners.go), and each page is compared with what its records may have
-// been and must have been while it was read (pages.go). An expiry is a delete that nobody sent (expiry.go).
+// been and must have been while it was read (pages.go, walks.go). An expiry is a delete that nobody sent (expiry.go).
 // A name that is dropped and created again is first split into its lifetimes (lifetimes.go). A change feed is compared with those versions (feeds.go).
 // The parts of a transaction are judged as single calls, and then together (cycles.go, transactions.go).
 // Wherever a history allows
@@ -62,6 +62,9 @@ type Options struct {
 	// RealBounds says that the nodes had their real bounds on a page's work, so that one of a few small records may not stop early.
 	// The gain was not measured. It is off since schedules lower those bounds. Turn it on for real processes. See journal/testing/weakened-tests.md.
 	RealBounds bool
+	// ExactWalks demands that a walk by cursor has each record that matched throughout once, however it moved.
+	// It is off since walks need data format 6 for that. Turn it on unless the run upgrades a cluster. See journal/indexes/exact-walks.md.
+	ExactWalks bool
 	// Timeout bounds Porcupine's search for one key or value; by default a
 	// minute. A search that runs out of time is a violation.
 	Timeout time.Duration
@@ -212,6 +215,10 @@ func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 	case history.NotCurrent:
 		if op.Search == nil || len(op.Search.Tokens) == 0 {
 			return "only a query with a token can be not current"
+		}
+	case history.CursorExpired:
+		if op.Search == nil || op.Search.Cursor == "" || op.Search.Inexact {
+			return "only the cursor of an exact walk can expire"
 		}
 	case history.IndexNotReady:
 		if op.Kind == history.KindGet || op.Kind == history.KindScan {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -19,6 +20,8 @@ type stay struct {
 	entry
 	life        *life
 	from, until time.Duration
+	// movedFrom is the stay under the same value that this one follows directly, if any.
+	movedFrom *stay
 }
 
 // mark is how far a walk from page to page has come.
@@ -41,6 +44,8 @@ type page struct {
 	rows  map[*life]history.Record
 	// first and last are the positions of its rows, or empty if it has none. If it stopped early, last is its cursor's.
 	first, last string
+	// previous is the page whose cursor this one follows, if both are of an exact walk.
+	previous *page
 }
 
 func (c *checker) checkPages(x *index) {
@@ -48,6 +53,7 @@ func (c *checker) checkPages(x *index) {
 		return
 	}
 	stays := findStays(x)
+	walks := newWalks(stays)
 	marks := map[[2]string]mark{} // by client and cursor
 	for _, op := range x.pages {
 		p := &page{Op: op, c: c, x: x, since: dawn, rows: map[*life]history.Record{}}
@@ -66,6 +72,7 @@ func (c *checker) checkPages(x *index) {
 		p.checkRows()
 		p.checkComplete(stays[x.value(op.Search.Match)])
 		p.checkTokens()
+		walks.add(p)
 		next := mark{p.last, p.since}
 		if p.last == "" {
 			next = mark{p.after.position, min(p.since, p.after.since)}
@@ -81,17 +88,18 @@ func findStays(x *index) map[string][]*stay {
 	for _, l := range x.table.lives {
 		var current []*stay
 		for _, s := range l.states {
+			ended := map[string]*stay{}
 			current = slices.DeleteFunc(current, func(c *stay) bool {
 				if e, _ := x.entry(s.Record, c.value); e == c.entry {
 					return false
 				}
-				c.until = s.from
+				c.until, ended[c.value] = s.from, c
 				return true
 			})
 			for _, variant := range x.held(s.Record) {
 				e := entry{x.value(variant), encode(s.Record, x.order)}
 				if !slices.ContainsFunc(current, func(c *stay) bool { return c.entry == e }) {
-					begun := &stay{e, l, s.sure, never}
+					begun := &stay{e, l, s.sure, never, ended[e.value]}
 					current, stays[e.value] = append(current, begun), append(stays[e.value], begun)
 				}
 			}
@@ -172,15 +180,13 @@ func isSmall(stays []*stay) bool {
 // cursorPosition returns the position that a cursor names, or "". A cursor is a byte, perhaps a stamp,
 // the ordering fields as a key, and a checksum.
 func cursorPosition(cursor string) string {
-	const stampTag, stampBytes, checksumBytes = 0xff, 25, 4
+	const checksumBytes = 4
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	if len(raw) > stampBytes && raw[1] == stampTag {
-		raw = raw[stampBytes:]
-	}
 	if err != nil || len(raw) <= 1+checksumBytes {
 		return ""
 	}
-	values, _ := keys.Decode(raw[1 : len(raw)-checksumBytes])
+	_, key, _ := schema.CutStamp(raw[1 : len(raw)-checksumBytes])
+	values, _ := keys.Decode(key)
 	var position []byte
 	for _, v := range values {
 		position = appendValue(position, history.Decode(record.Doc{}.With("v", v))["v"])

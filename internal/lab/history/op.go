@@ -41,6 +41,7 @@ const (
 	ConditionFailed Failure = "condition_failed"
 	Overloaded      Failure = "overloaded"
 	NotCurrent      Failure = "not_current"
+	CursorExpired   Failure = "cursor_expired"
 	IndexNotReady   Failure = "index_not_ready"
 	Unavailable     Failure = "unavailable"
 	// Unknown is also what a lost reply is recorded as.
@@ -114,6 +115,7 @@ type Search struct {
 	Cursor     string         `json:"cursor,omitempty"`
 	Filter     *api.Condition `json:"filter,omitempty"`
 	Full       bool           `json:"full,omitempty"`
+	Inexact    bool           `json:"inexact,omitempty"`
 	// Tokens are as the writes returned them. A client that merged some before
 	// sending records the originals.
 	Tokens []string `json:"tokens,omitempty"`
@@ -195,6 +197,7 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	op.Search = &Search{
 		Match: Decode(req.Match), Lower: bound(req.Lower), Upper: bound(req.Upper), Descending: req.Descending,
 		Limit: int(req.Limit), Cursor: req.Cursor, Filter: req.Where(), Full: req.Full || req.Index == "", Tokens: req.Tokens,
+		Inexact: req.Inexact,
 	}
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -170,7 +169,7 @@ func (l *workload) deposeBaseLeaders() {
 			}
 			l.estrange(t.leader(), followers, gap/2)
 			for range 12 {
-				l.inject(between(l.schedule, lease.PromiseTime, gap/2), func() { l.writeAndReadFull(oneOf(l.schedule, followers...)) })
+				l.inject(between(l.schedule, electionTime, gap/2), func() { l.writeAndReadFull(oneOf(l.schedule, followers...)) })
 			}
 		})
 	}

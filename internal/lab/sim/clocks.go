@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 )
 
-// maxDrift is how much faster than true time a monotonic clock may run, in percent. Both kinds of lease allow for exactly this.
+// maxDrift is how much faster than true time a monotonic clock may run, in percent. Source leases allow for exactly this.
 const maxDrift = 25
 
 // drawDrift makes a clock slow only where no wall clock jumps, since leases and a page's lag need one clock of the two to keep time.
@@ -50,8 +50,8 @@ func (p *process) whenNowIs(reading time.Duration) time.Duration {
 	return p.startedAt + (reading*100+pace-1)/pace
 }
 
-// upsetClock is one fault or the other for a whole schedule. A lease outlives either,
-// but not a wall clock that is set back while the monotonic one stands still.
+// upsetClock is one fault or the other for a whole schedule. It strikes any number of machines,
+// and only a minority may have both clocks fail.
 func (w *world) upsetClock() {
 	if w.suspending {
 		w.victim().suspend(w.upTo(longest))
@@ -66,6 +66,17 @@ func (m *machine) suspend(d time.Duration) {
 		m.note("for %v: %s is suspended", d, m)
 		p.startedAt += d
 		p.freeze(d)
+	}
+}
+
+// stopClocks is for a machine that is about to be frozen for so long. Neither of its clocks will show that time.
+func (m *machine) stopClocks(d time.Duration) {
+	if p := m.process; p != nil && m.now >= p.thawAt {
+		m.note("for %v: the clocks of %s stand still", d, m)
+		p.startedAt += d
+		m.jumpClockBy(-d)
+		m.paused = m
+		m.stats.Pauses++
 	}
 }
 

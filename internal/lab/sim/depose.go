@@ -8,17 +8,19 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
-// A leader's lease lasts a tenth of a second, and can do harm only if a successor is elected within that time,
-// behind its back, while it is still being asked. Faults at random seldom bring all that together.
+// A deposed leader can do harm only if its successor is elected behind its back, while it is still being asked.
+// Faults at random seldom bring all that together.
+
+// electionTime is about how long it takes to replace a leader.
+const electionTime = 125 * time.Millisecond
 
 // The checker's search doubles with each lookup of one unique value that overlaps the others.
 const maxOpenLookups = 4
 
-// deposeOften has no other faults, and a quick network and disks, for an election must fit into the last moments of a lease.
+// deposeOften has no other faults, and a quick network and disks, for an election must end before the old leader steps down.
 func (l *workload) deposeOften() {
 	const times, gap = 12, 1500 * time.Millisecond
 	l.networkDelay, l.diskDelay = time.Millisecond, time.Millisecond
@@ -48,7 +50,7 @@ func (l *workload) deposeUnderLease() {
 	leader := l.truths[id].leader()
 	spared, followers := l.splitFollowers(leader, l.view.Shard(id))
 
-	before, after := between(l.schedule, 2*lease.PromiseTime, 4*lease.PromiseTime), between(l.schedule, 2*lease.PromiseTime, 6*lease.PromiseTime)
+	before, after := between(l.schedule, 2*electionTime, 4*electionTime), between(l.schedule, 2*electionTime, 6*electionTime)
 	end := l.now + before + after
 	l.faultsUntil = max(l.faultsUntil, end)
 	l.pester(x, leader.node, end)
@@ -57,7 +59,7 @@ func (l *workload) deposeUnderLease() {
 
 	if l.chance(70) {
 		// These are free, and begin to campaign, at about the time that the others lose the leader.
-		earlier := between(l.schedule, lease.PromiseTime/2, 2*lease.PromiseTime)
+		earlier := between(l.schedule, electionTime/2, 2*electionTime)
 		l.inject(before-earlier, func() { l.estrange(leader, spared, earlier+after) })
 	}
 	l.inject(before, func() {
@@ -109,10 +111,10 @@ func (w *world) distract(leader *process, followers []*machine, within time.Dura
 	case 4:
 		w.cut("nothing reaches "+m.String(), within, func(_, to *machine) bool { return to == m })
 		m.stopGently(within)
-		return lease.PromiseTime
+		return electionTime
 	case 5:
 		w.note("the answers to the next rounds of %s come late", m)
-		arrival := w.now + between(w.schedule, lease.PromiseTime, 3*lease.PromiseTime)
+		arrival := w.now + between(w.schedule, electionTime, 3*electionTime)
 		w.stalledUntil = max(w.stalledUntil, arrival)
 		for _, f := range followers {
 			f.links[m.number].busyUntil = max(f.links[m.number].busyUntil, arrival)
@@ -182,12 +184,8 @@ func (t watchedTerm) Barrier(req *shard.Request, done func()) {
 		case req.Leadership != nil: // The caller has yet to check.
 		case latest > t.Number():
 			p.fail("a deposed leader passed a barrier: %s at shard %d in term %d, after term %d began", p.machine, t.id, t.Number(), latest)
-		case atOnce && t.kind != api.Shard_INDEX:
-			p.fail("a barrier leaned on clocks outside an index, at shard %d: %T", t.id, req.Op)
-		case atOnce && p.definitionOf(t.id).GetCheckOnRead():
-			p.fail("a barrier leaned on clocks in an index with check_on_read, at shard %d: %T", t.id, req.Op)
 		case atOnce:
-			p.stats.Leased++
+			p.fail("a barrier passed without a round, at shard %d: %T", t.id, req.Op)
 		}
 		t.barrierAt = t.process.now
 		done()

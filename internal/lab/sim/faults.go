@@ -36,6 +36,7 @@ func (w *world) planFaults(within time.Duration) {
 	}
 	w.after(between(w.schedule, 0, within), w.keepCopies)
 	w.planUpgrade(within)
+	w.planSlowness(within)
 	loss := w.drawLoss()
 	if loss == nil {
 		return
@@ -142,7 +143,14 @@ func (m *machine) stopGently(d time.Duration) {
 	}
 }
 
-func (w *world) freezeOne() { w.victim().freeze(w.upTo(longest)) }
+func (w *world) freezeOne() {
+	m, d := w.victim(), w.upTo(longest)
+	// The other machines' monotonic clocks must keep time, which they need not where machines are suspended.
+	if w.pausing && !w.suspending && (w.paused == nil || w.paused == m) {
+		m.stopClocks(d)
+	}
+	m.freeze(d)
+}
 
 func (m *machine) freeze(d time.Duration) {
 	if p := m.process; p != nil {

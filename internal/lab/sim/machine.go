@@ -49,8 +49,8 @@ type machine struct {
 	// dark says that the machine is off, so that nothing refuses connections.
 	dark bool
 	// held counts the faults that keep it down.
-	held     int
-	slowDisk int
+	held                int
+	slowDisk, slowReads int
 	// behind is the share of writes that its engine wants refused.
 	behind float64
 	// cpuShare is the part of its cores that its process seems to use.
@@ -95,6 +95,10 @@ type process struct {
 	// replicas holds the machine that was last opened for each shard.
 	replicas map[api.ShardID]*watched
 	outboxes map[api.NodeID]*outbox
+
+	// unprefetched counts, by source file, the reads that its lanes have made themselves while reads were slow.
+	unprefetched map[string]int
+	inTurn       bool
 
 	startedAt time.Duration
 	// drift is how fast its monotonic clock gains, in percent.
@@ -198,7 +202,7 @@ func (m *machine) start(run uint64) {
 	m.upgradeIfRefused()
 	m.note("%s starts as node %d", m, d.node)
 	p := &process{world: m.world, machine: m, node: d.node, run: run, startedAt: m.now, logs: m.openLogs(d), replicas: map[api.ShardID]*watched{}, outboxes: map[api.NodeID]*outbox{}}
-	p.format, p.drift = m.newestFormat(), m.drawDrift()
+	p.format, p.drift, p.unprefetched = m.newestFormat(), m.drawDrift(), map[string]int{}
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true
 	p.checkDeleted(d)
@@ -208,7 +212,7 @@ func (m *machine) start(run uint64) {
 	p.host = host.New(host.Config{
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
-		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
+		Logs: p.logs, Engine: timedEngine{d.engine, p}, Open: p.open, Network: p, Log: m.logger(),
 		Restart: p.restartUnproven, CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
 		Behind:   func() float64 { return m.behind },
 		CPUShare: func() float64 { return m.cpuShare },
@@ -225,7 +229,7 @@ func (m *machine) start(run uint64) {
 				}})
 		},
 		Disk:               m.space,
-		Cold:               func() bool { return run%4 == 0 },
+		Cold:               func() bool { return run%4 == 0 || m.slowReads > 0 },
 		Fatal:              func(err error) { panic(err) },
 		Clock:              p,
 		Postpone:           p.postpone,
@@ -239,7 +243,7 @@ func (m *machine) start(run uint64) {
 		SnapshotChunkGap:   4 * time.Millisecond,
 		Checks:             m.checks,
 		Seed:               m.rand.Uint64() | 1,
-		Offload:            func(work func()) { p.later(m.diskLatency(), work) },
+		Offload:            func(work func()) { p.later(m.offloadLatency(), work) },
 	})
 	p.checkAligned(states)
 	p.wake()
@@ -346,11 +350,13 @@ func (p *process) turn() {
 	}
 	defer p.upgradeIfStopped()
 	var next time.Duration
+	p.inTurn = true
 	for turns, worked := 0, true; worked; turns++ {
 		if worked, next = p.host.Step(); turns == maxTurns {
 			panic(fmt.Sprint(p.machine, " spins"))
 		}
 	}
+	p.inTurn = false
 	if at := p.whenNowIs(next); at != p.alarmAt {
 		p.alarmAt = at
 		p.after(at-p.now, p.wake)

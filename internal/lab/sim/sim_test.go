@@ -98,9 +98,6 @@ func TestSchedules(t *testing.T) {
 	if failed == 0 && played >= 50 && total.Forwarded == 0 {
 		t.Error("no client had a try forwarded")
 	}
-	if failed == 0 && played >= 10 && total.Leased == 0 {
-		t.Error("no barrier passed under a lease")
-	}
 	if failed == 0 && played >= 10 && total.ReadsChecked == 0 {
 		t.Error("no read between shards was checked for staleness")
 	}

@@ -71,12 +71,12 @@ func TestAShardThatSlowsEveryLeaderStaysWhereItIs(t *testing.T) {
 		_, signUp, _ := oneShardOfUsers(w)
 		truth := w.truths[w.view.TableNamed(users).Ranges[0].Shard]
 		leader, moves := truth.leader(), 0
-		for end := w.now + 30*time.Second; w.now < end && w.err == nil; w.sleep(50 * time.Millisecond) {
+		for end := w.now + 30*time.Second; w.now < end && w.err == nil; w.sleep(starvedPeriod) {
 			if next := truth.leader(); next != nil && next != leader {
 				leader, moves = next, moves+1
 			}
 			signUp()
-			leader.machine.process.freeze(40 * time.Millisecond)
+			leader.machine.process.freeze(starvedFor)
 		}
 		sick := 0
 		for _, p := range w.processes() {
@@ -88,4 +88,33 @@ func TestAShardThatSlowsEveryLeaderStaysWhereItIs(t *testing.T) {
 		}
 		xfail.Known(t, "nodes fall sick in turn", broken)
 	}
+}
+
+func TestNoLaneWaitsForASlowReadDuringABuild(t *testing.T) {
+	t.Parallel()
+	w := plainWorld(t, 1, func(*settings) {})
+	load, signUp, signedUp := oneShardOfUsers(w)
+	for _, m := range w.machines {
+		m.slowReads = 1
+	}
+	load.createIndex(load.byEmail)
+	for range 20 {
+		signUp()
+		w.sleep(100 * time.Millisecond)
+	}
+	w.await("the build", func() bool {
+		return topology.IndexNamed(w.view.TableNamed(users), load.byEmail.Name).GetState() == api.Index_READY
+	})
+	if *signedUp < 10 {
+		t.Fatal("the index has too few rows")
+	}
+	var broken error
+	for _, p := range w.processes() {
+		for file, reads := range p.unprefetched {
+			if reads >= *signedUp/2 { // A replica may read a little as it opens, but not for each row.
+				broken = errors.Join(broken, fmt.Errorf("the lanes of %s have read %d times in %s", p.machine, reads, file))
+			}
+		}
+	}
+	xfail.Known(t, "lanes read without prefetching", broken)
 }

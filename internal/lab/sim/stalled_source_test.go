@@ -231,12 +231,16 @@ func TestSignUpsGoOnThoughATestimonyTakesSeveralParts(t *testing.T) {
 	w.await("the index", func() bool { return w.altering == 0 })
 	w.rest()
 	snapshots, c := w.copyDisks(w.index), w.newClient("client")
-	for city := range int64(20) {
-		profile, done := fields{"city": city, "bio": strings.Repeat("x", 300_000)}, false
-		c.write(w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": w.first}, profile), func(*api.WriteReply) { done = true })
-		w.await("the update", func() bool { return done })
+	replace := func(record fields) {
+		put, reply := w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": w.first}, record), (*api.WriteReply)(nil)
+		put.IfAbsent = false // The workload draws that at random, and these writes must all succeed.
+		c.write(put, func(r *api.WriteReply) { reply = r })
+		w.await("the put to succeed", func() bool { return reply != nil })
 	}
-	w.signsUp(w.first, "ada")
+	for city := range int64(20) {
+		replace(fields{"city": city, "bio": strings.Repeat("x", 300_000)})
+	}
+	replace(fields{"email": "ada"})
 	w.sleep(1200 * time.Millisecond)
 	w.putBack(snapshots)
 	w.stallByPowerCut()

@@ -9,7 +9,8 @@
 //     mislabel its changes for as long as it was wrong by. It is the cluster time, but a node has it only from a vote,
 //     and only until one of its own clocks leaps.
 //   - The agreed time deletes records and changes. Most of all the cluster's clocks have themselves shown it, and not
-//     only most of those that are up. Nobody carries it forward by a clock of their own.
+//     only most of those that are up. Nobody carries it forward by a clock of their own. It never passes
+//     the Ceiling, so not even a jump of every clock advances it.
 package clustertime
 
 import (

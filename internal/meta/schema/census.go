@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -13,8 +12,17 @@ import (
 //
 //	format (1 byte) | length (2) | Lo | length (2) | Hi | the cursor in the table | checksum (4)
 //
-// It has the range because the first call may have narrowed that, by `after` or by a page's cursor.
-const censusFormat = 2
+// It has the range because the first call may have narrowed that, by `after` or by a page's cursor. If the census ends an
+// exact walk, it has the second format, in which that page's cursor follows Hi, with its length.
+const censusFormat, walkCensusFormat = 2, 3
+
+// CensusPlace is how far a query's census has come.
+type CensusPlace struct {
+	// InTable is a cursor of the table, or empty at the beginning.
+	InTable []byte
+	// Walk, unless empty, is the cursor of the page after which the census counts. No row may cross it until the census ends.
+	Walk string
+}
 
 // CensusPaths returns the paths of a record that RowsOf needs.
 func (p *Plan) CensusPaths() []string {
@@ -31,7 +39,7 @@ func (p *Plan) RowsOf(doc record.Doc) (rows uint64) {
 	key, _ := appendFields(nil, p.index.recordKey, doc, exactText) // A stored record has its key.
 	entries, _ := p.index.Entries(doc, key)                        // An unindexable one has no entry.
 	for _, e := range entries {
-		if bytes.Compare(e.Key, p.Lo) >= 0 && bytes.Compare(e.Key, p.Hi) < 0 && p.Spans(e.Key) {
+		if inRange(e.Key, p.Lo, p.Hi) && p.Spans(e.Key) {
 			rows++
 		}
 	}
@@ -44,33 +52,41 @@ func (p *Plan) Reaches(owner record.Doc) bool { return p.start.key == nil || p.R
 // IsCensusCursor tells the cursor of a census from that of a page.
 func IsCensusCursor(text string) bool {
 	b, _ := cursorEncoding.DecodeString(text)
-	return len(b) > 0 && b[0] == censusFormat
+	return len(b) > 0 && (b[0] == censusFormat || b[0] == walkCensusFormat)
 }
 
-// CensusCursor returns the cursor that goes on with the query's census from a cursor of the table, or begins it if that is empty.
-func (p *Plan) CensusCursor(inTable []byte) string {
-	b := []byte{censusFormat}
-	for _, edge := range [][]byte{p.Lo, p.Hi} {
-		b = append(binary.BigEndian.AppendUint16(b, uint16(len(edge))), edge...)
+// CensusCursor returns the cursor that goes on with the query's census.
+func (p *Plan) CensusCursor(at CensusPlace) string {
+	b, parts := []byte{censusFormat}, [][]byte{p.Lo, p.Hi}
+	if at.Walk != "" {
+		b[0], parts = walkCensusFormat, append(parts, []byte(at.Walk))
 	}
-	b = append(b, inTable...)
+	for _, part := range parts {
+		b = append(binary.BigEndian.AppendUint16(b, uint16(len(part))), part...)
+	}
+	b = append(b, at.InTable...)
 	return cursorEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, p.checksum(b)))
 }
 
-// ResumeCensus gives the plan the range of a census, and returns the cursor in the table.
-func (p *Plan) ResumeCensus(text string) (inTable []byte, _ error) {
+// ResumeCensus gives the plan the range of a census, and returns its place.
+func (p *Plan) ResumeCensus(text string) (CensusPlace, error) {
 	b, err := cursorEncoding.DecodeString(text)
 	end := len(b) - checksumSize
 	if err != nil || end < 1 || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
-		return nil, damagedCursor()
+		return CensusPlace{}, damagedCursor()
+	}
+	var walk []byte
+	parts := []*[]byte{&p.Lo, &p.Hi}
+	if b[0] == walkCensusFormat {
+		parts = append(parts, &walk)
 	}
 	b = b[1:end]
-	for _, edge := range []*[]byte{&p.Lo, &p.Hi} {
+	for _, part := range parts {
 		if len(b) < 2 || len(b) < 2+int(binary.BigEndian.Uint16(b)) {
-			return nil, damagedCursor()
+			return CensusPlace{}, damagedCursor()
 		}
 		next := 2 + int(binary.BigEndian.Uint16(b))
-		*edge, b = b[2:next], b[next:]
+		*part, b = b[2:next], b[next:]
 	}
-	return b, nil
+	return CensusPlace{InTable: b, Walk: string(walk)}, nil
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -26,28 +25,17 @@ type cursor struct {
 	stamp Stamp
 }
 
-// Stamp says how a cursor's page was read, so that the next can tell which writes have come between them.
-type Stamp struct {
-	// At is a time before the reading, and Clock names the leader whose time that is.
-	Clock uint64
-	At    time.Duration
-	// Tokens is a digest of those that the page reflected.
-	Tokens uint64
-}
-
 // As text, a cursor is unpadded URL-safe base64 of:
 //
-//	format and flags (1 byte) | perhaps stampTag and a stamp (25) | the entry's key, less the value | checksum (4)
+//	format and flags (1 byte) | perhaps a Stamp | the entry's key, less the value | checksum (4)
 //
 // The checksum also covers the index, the value and the query's order, so a cursor from another query looks
-// damaged. It knows nothing of buckets or builds. Data format 3 has only the cursors without flags,
-// and format 4 none with a stamp. That has no flag, since the programs of 0.1.0 tell a cursor's direction by its whole first byte.
+// damaged. Data format 3 has only the cursors without flags, and format 4 none with a stamp.
+// That has no flag, since the programs of 0.1.0 tell a cursor's direction by its whole first byte.
 const (
 	cursorFormat = 1
 	beforeFlag   = 1 << 6
 	backFlag     = 1 << 7
-	stampTag     = 0xff // No key begins with it.
-	stampSize    = 25
 	checksumSize = 4
 )
 
@@ -67,6 +55,9 @@ func (p *Plan) Cursor(lastEntryKey []byte) string { return p.encode(cursor{key: 
 func (p *Plan) Finish(page *api.QueryReply, end []byte, stamp Stamp, format uint32) {
 	onward := cursor{key: end, before: p.start.back, back: p.start.back, stamp: stamp}
 	returning := cursor{key: p.start.key, before: p.start.before, back: !p.start.back, stamp: stamp}
+	if stamp.Checked.Lo != nil {
+		onward.stamp.crossed, returning.stamp.crossed = p.parts(onward, stamp.Checked), p.parts(returning, stamp.Checked)
+	}
 	if version.Behind(format) {
 		returning.key = nil // The next page may go to a node of the last release.
 	}
@@ -78,19 +69,29 @@ func (p *Plan) Finish(page *api.QueryReply, end []byte, stamp Stamp, format uint
 	}
 }
 
+// above returns the lowest key that lies above the gap, in a query of some order.
+func (c *cursor) above(descending bool) []byte {
+	if c.before == descending {
+		return append(slices.Clip(c.key), 0)
+	}
+	return c.key
+}
+
+func (p *Plan) queryDescends() bool { return p.Descending != p.start.back }
+
+// parts reports whether a span has keys on both sides of a cursor's gap.
+func (p *Plan) parts(c cursor, span KeySpan) bool {
+	above := c.above(p.queryDescends())
+	return bytes.Compare(span.Lo, above) < 0 && bytes.Compare(above, span.Hi) <= 0
+}
+
 // encode returns "" for a cursor that has no key.
 func (p *Plan) encode(c cursor) string {
 	if c.key == nil {
 		return ""
 	}
 	b := append(make([]byte, 0, scratchBytes), cursorFormat)
-	if c.stamp != (Stamp{}) {
-		b = append(b, stampTag)
-		for _, n := range []uint64{c.stamp.Clock, uint64(c.stamp.At), c.stamp.Tokens} {
-			b = binary.BigEndian.AppendUint64(b, n)
-		}
-	}
-	b = append(b, c.key[len(p.Value):]...)
+	b = append(c.stamp.appendTo(b), c.key[len(p.Value):]...)
 	if c.before {
 		b[0] |= beforeFlag
 	}
@@ -102,7 +103,7 @@ func (p *Plan) encode(c cursor) string {
 
 func (p *Plan) checksum(body []byte) uint32 {
 	seed := p.index.identity
-	if queryDescends := p.Descending != p.start.back; queryDescends {
+	if p.queryDescends() {
 		seed = ^seed
 	}
 	var h xxhash.Digest
@@ -114,32 +115,25 @@ func (p *Plan) checksum(body []byte) uint32 {
 
 // resume narrows the plan to one side of a cursor's gap, and has it read away from that.
 func (p *Plan) resume(text string) error {
+	p.wholeLo, p.wholeHi = p.Lo, p.Hi
 	if text == "" {
 		return nil
 	}
 	b, err := cursorEncoding.DecodeString(text)
-	keyAt, end := 1, len(b)-checksumSize
-	if len(b) > 1+stampSize && b[1] == stampTag {
-		keyAt += stampSize
-	}
-	if err != nil || end < keyAt || end-keyAt >= p.index.maxKeyBytes || b[0]&^(beforeFlag|backFlag) != cursorFormat ||
-		binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
+	end := len(b) - checksumSize
+	if err != nil || end < 1 || b[0]&^(beforeFlag|backFlag) != cursorFormat || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
 		return damagedCursor()
 	}
-	c := cursor{key: slices.Concat(p.Value, b[keyAt:end]), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0}
-	if word := binary.BigEndian.Uint64; keyAt > 1 {
-		p.Stamp = Stamp{Clock: word(b[2:]), At: time.Duration(word(b[10:])), Tokens: word(b[18:])}
+	stamp, key, ok := CutStamp(b[1:end])
+	if !ok || len(key) >= p.index.maxKeyBytes {
+		return damagedCursor()
 	}
+	c := cursor{key: slices.Concat(p.Value, key), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0, stamp: stamp}
 	if c.back && p.count {
 		return invalid("a count cannot go back: count with a range instead of the previous cursor")
 	}
-	// above is the lowest key that lies above the gap.
-	above := c.key
-	if c.before == p.Descending {
-		above = append(above, 0)
-	}
-	p.wholeLo, p.wholeHi = p.Lo, p.Hi
-	p.start, p.Descending = c, p.Descending != c.back
+	above := c.above(p.Descending)
+	p.start, p.resumes, p.Descending = c, true, p.Descending != c.back
 	if p.Descending && bytes.Compare(above, p.Hi) < 0 {
 		p.Hi = above
 	}
@@ -147,15 +141,6 @@ func (p *Plan) resume(text string) error {
 		p.Lo = above
 	}
 	return nil
-}
-
-// Resumes reports whether the query has a cursor.
-func (p *Plan) Resumes() bool { return p.start.key != nil }
-
-// Crosses reports whether a row that moves between two keys leaves what a cursor has yet to read for what it has passed.
-func (p *Plan) Crosses(from, to []byte) bool {
-	in := func(key, lo, hi []byte) bool { return bytes.Compare(lo, key) <= 0 && bytes.Compare(key, hi) < 0 }
-	return in(from, p.Lo, p.Hi) && !in(to, p.Lo, p.Hi) && in(to, p.wholeLo, p.wholeHi)
 }
 
 func damagedCursor() error {

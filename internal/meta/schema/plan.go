@@ -55,8 +55,8 @@ type Plan struct {
 
 	// start is where the page begins. It has no key on a first page.
 	start cursor
-	// Stamp is that of the cursor, or zero.
-	Stamp Stamp
+	// resumes says that a cursor gave the start, and exact that rows may move and the caller must be told.
+	resumes, exact bool
 	// These are Lo and Hi as they were before the cursor narrowed them.
 	wholeLo, wholeHi []byte
 
@@ -101,6 +101,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 	if p.Total = q.Count && q.Total; p.Total {
 		p.LookBack = 0 // A total follows the rows that move by itself.
 	}
+	p.exact = !q.Inexact && p.LookBack == 0 && x.OrderBit() != 0
 	return p, nil
 }
 

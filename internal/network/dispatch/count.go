@@ -114,13 +114,17 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	if resumed {
 		query.Cursor = ""
 	}
-	var cursor []byte
+	var at schema.CensusPlace
 	p, err := x.Plan(query)
 	if err == nil && resumed {
-		cursor, err = p.ResumeCensus(req.Cursor)
+		at, err = p.ResumeCensus(req.Cursor)
 	}
 	if err != nil {
 		return nil, err
+	}
+	p.Format = d.View().Format
+	if !resumed && p.Exact() {
+		at.Walk = req.Cursor
 	}
 	count := d.censusOfTable(p, p.RowsOf, &api.ScanRequest{Table: req.Table, Filter: req.Where()})
 	if local {
@@ -128,19 +132,42 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	}
 	b.advanced = !resumed // To have come to the census is a step.
 	ended := false
-	total, cursor, err := addUp(b, cursor, func(ctx context.Context, cursor []byte) (rows uint64, next []byte, err error) {
+	total, cursor, err := addUp(b, at.InTable, func(ctx context.Context, cursor []byte) (rows uint64, next []byte, err error) {
 		rows, next, err = count(ctx, cursor)
 		ended = err == nil && len(next) == 0
 		return rows, next, err
 	})
+	if err == nil && ended && at.Walk != "" && !req.Inexact {
+		err = d.confirmWalk(b, req, at.Walk)
+	}
 	if err != nil {
 		return nil, err
 	}
 	reply := &api.QueryReply{Count: total, StoppedEarly: !ended, LagMs: new(uint32)}
 	if !ended {
-		reply.Cursor = p.CensusCursor(cursor)
+		reply.Cursor = p.CensusCursor(schema.CensusPlace{InTable: cursor, Walk: at.Walk})
 	}
 	return reply, nil
+}
+
+// confirmWalk fails if a row has crossed the cursor after which a census has just counted. The table may have shown
+// a move that the index has yet to hear of, so it asks until the index has caught up with this moment.
+func (d *Dispatcher) confirmWalk(b *budget, req *api.QueryRequest, cursor string) error {
+	const pause = 20 * time.Millisecond
+	asked, counted := req.CloneVT(), time.Now()
+	asked.Cursor, asked.Limit, asked.Total, asked.Filter = cursor, 1, false, nil
+	for {
+		sent := time.Now()
+		page, err := d.page(b.whole, asked)
+		if err != nil || page.LagMs != nil && time.Duration(*page.LagMs)*time.Millisecond <= sent.Sub(counted) {
+			return err
+		}
+		select {
+		case <-time.After(pause):
+		case <-b.whole.Done():
+			return api.Errorf(api.Error_NOT_CURRENT, "index %q is too far behind to tell whether a row has crossed the cursor; try again", req.Index)
+		}
+	}
 }
 
 func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest) countPage {
@@ -178,9 +205,6 @@ func rowsOfAll(rowsOf func(record.Doc) uint64, records [][]byte) (rows uint64) {
 
 // census counts the rest of an index, or of a segment. No one shard could, since a record may move from one value to another.
 func (s *scan) census(b *budget) (*api.ScanReply, error) {
-	if err := s.divide(b.context()); err != nil {
-		return nil, err
-	}
 	p, err := s.order.ScanPlan(&api.ScanRequest{Span: s.segment, Count: true, Project: s.req.Project, Filter: s.req.Filter})
 	if err != nil {
 		return nil, err

@@ -15,7 +15,8 @@ import (
 //	format (1) | table (4) | start (8) | after (any) | CRC-32 of all that, and of any index or segment (4)
 //
 // In the second format the identity of an index's rows (8) comes before after.
-// The third also has a census's cursor, with its length, between those two.
+// The third also has a census's cursor, with its length, between those two. The fourth is laid out as the second,
+// and is that of an index's scan which reads the table.
 // The cursor of a whole table is just as data format 3 has it, so nodes of both releases can go on from each other's.
 type scanCursor struct {
 	table api.TableID
@@ -28,12 +29,15 @@ type scanCursor struct {
 	namesRows bool
 	// inTable is the place that a census has reached. It counts the rows beyond start and after.
 	inTable []byte
+	// readsTable says that start and after are places in the table, from whose records the index's rows are made.
+	readsTable bool
 }
 
 const (
 	scanCursorFormat   = 1
 	indexCursorFormat  = 2
 	censusCursorFormat = 3
+	tableCursorFormat  = 4
 	scanCursorHead     = 1 + 4 + 8
 )
 
@@ -57,6 +61,9 @@ func (at *scanCursor) encode(req *api.ScanRequest) []byte {
 	case len(at.inTable) > 0:
 		b[0] = censusCursorFormat
 		b = append(protowire.AppendBytes(binary.BigEndian.AppendUint64(b, at.rows), at.inTable), at.after...)
+	case at.readsTable:
+		b[0] = tableCursorFormat
+		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.after...)
 	case at.namesRows:
 		b[0] = indexCursorFormat
 		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.after...)
@@ -75,7 +82,8 @@ func (at *scanCursor) parse(req *api.ScanRequest) error {
 	if b[0] != scanCursorFormat {
 		head += 8
 	}
-	known := b[0] == scanCursorFormat || b[0] == indexCursorFormat || b[0] == censusCursorFormat && ofTotal
+	at.readsTable = b[0] == tableCursorFormat && req.Index != "" && !req.Duplicates
+	known := at.readsTable || b[0] == scanCursorFormat || b[0] == indexCursorFormat || b[0] == censusCursorFormat && ofTotal
 	if end < head || !known || scanChecksum(req, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return damagedScanCursor()
 	}

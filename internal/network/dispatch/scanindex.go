@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/lookback"
@@ -17,6 +19,28 @@ import (
 
 // askStep is how many times as much a shard is then asked for.
 const askStep = 4
+
+// readSmallIndex spares a scan the reading of a large table for a few rows. One page of an index is exact, so if that holds
+// all of it, that is the answer. Otherwise, or if the index does not answer soon, the result is nil.
+func (s *scan) readSmallIndex(ctx context.Context) *api.ScanReply {
+	if r := s.req; !s.at.readsTable || s.order.Local() || len(r.Cursor)+len(r.After) > 0 || r.Segments > 1 || r.Count {
+		return nil
+	}
+	asked := s.req.CloneVT()
+	asked.Inexact, asked.Limit = true, uint32(min(s.rows, schema.MaxLimit))
+	ctx, cancel := context.WithTimeout(ctx, min(maxSearch, time.Until(s.Deadline(ctx, time.Now())))/4)
+	defer cancel()
+	try, err := s.newScan(asked)
+	if err != nil {
+		return nil
+	}
+	ended, err := try.step(ctx)
+	s.charged = try.charged // The table's page takes the place of this one.
+	if err != nil || !ended || try.page.LagMs == nil {
+		return nil
+	}
+	return try.page
+}
 
 // readIndex adds all the rows that the page gets of the span.
 func (s *scan) readIndex(ctx context.Context) (spanEnded bool, _ error) {

@@ -3,10 +3,12 @@
 //
 // The command line that began a cluster will one day run on an empty disk, and cannot tell that from
 // a first start. So only an operator begins a cluster, with `ledgerline init`. That permission is a file
-// in the data directory, so it is lost with the disk. It may be given by mistake, and two rules cover that:
+// in the data directory, so it is lost with the disk. It may be given by mistake, and three rules cover that:
 //
 //  1. Every founder must answer, and be blank.
 //  2. No member of a cluster may have called any of them for ListenTime. A cluster keeps dialling its founders.
+//  3. If a founder's machine remembers a cluster in that directory, the permission must name it. The volume may only
+//     be unmounted, and a script that runs `init` at every start was written before that cluster had a name.
 //
 // A node that sees a cluster in either way joins that one, and its permission lapses. If the caller sought a node
 // of another name, the permission lapses too, but the node only waits.
@@ -21,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -87,7 +90,9 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 			sought.SoughtBy, sought.GetNode().GetAddress(), e.Dir)
 	}
 	founders, runs, err := foundersOf(e.Self, e.Peers)
-	switch {
+	switch remembered := e.checkFormerClusters(); {
+	case remembered != nil:
+		return Decision{}, errors.Join(err, remembered)
 	case !slices.ContainsFunc(e.Peers, func(a Answer) bool { return a.GetInitialized() }):
 		return Decision{}, errors.Join(err, fmt.Errorf("no cluster can be seen; if there is one, start its other nodes and check that %[1]s is mounted; "+
 			"to begin a new one, run `ledgerline init %[1]s` on one founder", e.Dir))
@@ -97,6 +102,31 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 		return Decision{}, errors.New("listening for a cluster that this node belongs to")
 	}
 	return Decision{Genesis: catalog.Genesis(cluster, founders, runs)}, nil
+}
+
+// checkFormerClusters fails if a founder remembers a cluster that no permission names.
+func (e Evidence) checkFormerClusters() error {
+	var former, replaced []uint64
+	for _, a := range e.Peers {
+		replaced = append(replaced, a.GetReplaces()...)
+		if a.GetFormerCluster() != 0 {
+			former = append(former, a.FormerCluster)
+		}
+	}
+	if e.Fresh || !slices.ContainsFunc(former, func(cluster uint64) bool { return !slices.Contains(replaced, cluster) }) {
+		return nil
+	}
+	return fmt.Errorf("no cluster can be seen, but %w", Remembered(e.Dir, former...))
+}
+
+// Remembered says why no cluster begins in the place of former ones, and what to do.
+func Remembered(dir string, former ...uint64) error {
+	var names []string
+	for _, cluster := range slices.Compact(slices.Sorted(slices.Values(former))) {
+		names = append(names, api.ClusterName(cluster))
+	}
+	return fmt.Errorf("a founder's directory has belonged to cluster %[2]s; check that %[1]s is mounted, and start the other nodes; "+
+		"if that cluster is gone for good, begin an empty one with `ledgerline init %[1]s --replace %[2]s`", dir, strings.Join(names, ","))
 }
 
 // foundersOf returns the founders, self first, if all are blank and self has the first name.

@@ -111,7 +111,21 @@ func TestAMemberOfARealClusterIsNeverMisplaced(t *testing.T) {
 	}
 }
 
-// The only founder has lost its disk, and the other members are out of reach.
+// The first founder's machine is new, and the others have only lost their volumes.
+func TestInitMustNameEveryClusterThatAFounderRemembers(t *testing.T) {
+	self, second, third := blank("n1", 1), blank("n2", 2), blank("n3", 3)
+	second.FormerCluster, third.FormerCluster, third.Initialized = 5, 4, true
+	for want, replaces := range map[string][]uint64{
+		"--replace 0000000000000004,0000000000000005": nil, "is mounted": {4, 6}, "bootstrap [n1 n2 n3]": {4, 5},
+	} {
+		third.Replaces = replaces
+		if got := outcome(Evidence{Self: self.Identity, Peers: []Answer{self, second, third}, Quiet: time.Hour}); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+// The only founder has lost its disk and its machine's notes, and the other members are out of reach.
 func TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach(t *testing.T) {
 	founder := blank("n1", 1)
 	founder.Initialized = true

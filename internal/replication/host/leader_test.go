@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -80,7 +79,7 @@ func newLeadingWith(t *testing.T, shards api.ShardID, ledEntries, entryBytes int
 		entries = append(entries, &wire.RaftEntry{Term: 1, Data: protowire.AppendBytes(nil, []byte("x"+string(make([]byte, entryBytes))))})
 	}
 	l.allHear(2, &wire.RaftMessage{Type: uint32(raftpb.MsgApp), Term: 1, LogTerm: 1, Index: 1, Entries: entries})
-	l.pass(lease.PromiseTime, 2, 3)
+	l.pass(oldPromiseTime, 2, 3)
 	l.allHear(2, &wire.RaftMessage{Type: uint32(raftpb.MsgTimeoutNow), Term: 1})
 	l.allHear(2, &wire.RaftMessage{Type: uint32(raftpb.MsgVoteResp), Term: 2})
 	if l.sent = nil; l.Stats().Elections != uint64(shards) {

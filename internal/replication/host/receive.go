@@ -47,7 +47,9 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), w.countOpen(req, respond))
+	now := h.cfg.Clock.Now()
+	r := shard.NewRequest(req, shard.Address{}, now+timeoutOf(req), w.countOpen(req, respond))
+	r.Timeline.Arrive(now)
 	r.Cancelled, r.Memory, r.Causes = cancelled, h.cfg.Memory, w.lane.Causes()
 	serve := func() {
 		w.lane.Foreground(req.Account)
@@ -171,7 +173,7 @@ func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire
 		ask := e.GetReadIndex()
 		if ask == nil || ask.Ack {
 			left = append(left, e)
-		} else if h.mayAnswer(ask) && (h.terms.Answer(ask, h.cfg.Clock.Now()) || h.terms.AnswerInPlace(e)) {
+		} else if h.mayAnswer(ask) && (h.terms.Answer(ask, h.cfg.Run, h.cfg.Clock.Now()) || h.terms.AnswerInPlace(e)) {
 			*e = wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: e.Body}
 			if from == h.cfg.Node {
 				left = append(left, e)
@@ -200,7 +202,8 @@ func (h *Host) endpointOf(e *wire.Envelope) *endpoint {
 	return h.workerOf(e.ToShard).endpoint
 }
 
-func (h *Host) deadline(req *wire.Request) time.Duration {
-	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
-	return h.cfg.Clock.Now() + min(timeout, maxTimeout)
+func (h *Host) deadline(req *wire.Request) time.Duration { return h.cfg.Clock.Now() + timeoutOf(req) }
+
+func timeoutOf(req *wire.Request) time.Duration {
+	return min(cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout), maxTimeout)
 }

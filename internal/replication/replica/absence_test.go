@@ -27,7 +27,7 @@ func TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica(t *testing.
 		asker.inquire(absence)
 		for _, question := range asker.node.sent {
 			other := others[question.GetReadIndex().GetTo()]
-			if terms := other.set.Terms; terms.Answer(question.GetReadIndex(), 0) || terms.AnswerInPlace(question) { // As a host does.
+			if terms := other.set.Terms; terms.Answer(question.GetReadIndex(), 0, 0) || terms.AnswerInPlace(question) { // As a host does.
 				asker.set.Receive(other.set.Self, question)
 			}
 		}

@@ -1,11 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -16,7 +17,8 @@ import (
 // ReadIndex, which would wait for the lane on every replica. All the reads of one turn share a round, and all
 // shards' rounds share a frame.
 //
-// A query of an index, or a leave mark, needs no round while the leader lease holds (package lease). Rounds renew it.
+// There is no leader lease, since a paused leader could not tell that it had run out. An index shard's rounds also
+// bring it other nodes' clocks (clocks.go).
 
 // A round is repeated after this long, in case it was lost.
 const roundRetry = 100 * time.Millisecond
@@ -27,6 +29,8 @@ type rounds struct {
 	round   uint64 // the last one started
 	sentAt  time.Duration
 	wanted  bool
+	// timedFrom is the first round that asked for clocks, or 0.
+	timedFrom uint64
 }
 
 type barrierRound struct {
@@ -37,11 +41,6 @@ type barrierRound struct {
 }
 
 func (t *term) Barrier(req *shard.Request, done func()) {
-	if req.MayUseLeaderLease() && !req.NoLeaderLease && t.useLease() {
-		t.r.set.Counters.LeasedReads.Add(1)
-		done()
-		return
-	}
 	if req.CallerChecks {
 		req.Leadership = t.leadership()
 	}
@@ -49,6 +48,7 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		done()
 		return
 	}
+	req.Timeline.Await(shard.AwaitsReplicas, t.r.set.Lane)
 	t.afterRound(done)
 	if waiting := t.rounds.waiting; req.ForClient() {
 		waiting[len(waiting)-1].req = req
@@ -59,19 +59,6 @@ func (t *term) afterRound(done func()) {
 	c := &t.rounds
 	c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done})
 	t.wantRound()
-}
-
-// useLease reports whether this replica is sure to lead, and has applied all that it has committed.
-// The promises are counted against the present voters each time, since a move may have changed those.
-func (t *term) useLease() bool {
-	now := t.instant()
-	t.lease.Want(now.Monotonic)
-	held := t.majority(func(id api.ReplicaID) bool { return id == t.r.id || t.lease.Binds(id, now) })
-	return held && t.r.raft.Commit() <= t.r.applied.Index
-}
-
-func (t *term) instant() lease.Instant {
-	return lease.Instant{Monotonic: t.Now(), Wall: time.Duration(t.Wall().UnixNano())}
 }
 
 func (t *term) wantRound() {
@@ -90,25 +77,28 @@ func (t *term) startRound() {
 		c.waiting[i].index = commit
 	}
 	r.set.Counters.Rounds.Add(1)
-	var promise *wire.Asked
-	if now := t.instant(); t.lease.Wanted(now.Monotonic) {
-		promise = &wire.Asked{Monotonic: int64(now.Monotonic), Wall: int64(now.Wall)}
+	if t.asksForClocks() {
+		c.timedFrom = cmp.Or(c.timedFrom, c.round)
+		t.chooseOutsiders()
 	}
 	for _, v := range r.voters() {
 		if v.Replica != r.id {
-			r.sendRound(v, t.number, c.round, promise)
+			t.sendRound(v.Node, v.Replica)
 		}
+	}
+	for _, node := range t.clocks.outsiders {
+		t.sendRound(node, 0)
 	}
 	t.follower(r.id).confirmed = c.round
 	t.releaseBarriers()
 }
 
-// tickRounds starts a round if the last one seems lost, or to renew the lease.
+// tickRounds starts a round if the last one seems lost, or to keep the readings of clocks fresh.
 // It forgets the clients' requests that have ended, whose memory nobody is charged for any more.
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
 	c.waiting = slices.DeleteFunc(c.waiting, func(b barrierRound) bool { return b.req != nil && b.req.Answered() })
-	if t.lease.Wanted(now) || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
+	if t.clocks.InUse(now) && !t.clocks.local && now-c.sentAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}
 }
@@ -136,25 +126,50 @@ func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	case m.Term == 0:
 		r.inquiryAnswered(from, m)
 	case t == nil || m.Term != t.number:
+	case m.From == 0: // It is from outside the group.
+		t.roundAnswered(from, m)
 	case !r.heeds(from, m.VectorHash, m.From, m.To):
 	case m.Current > t.number:
 		r.enterTerm(m.Current)
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
-		if asked := m.Promise; asked != nil {
-			t.lease.Promised(m.From, lease.Instant{Monotonic: time.Duration(asked.Monotonic), Wall: time.Duration(asked.Wall)})
-		}
-		t.releaseBarriers()
+		t.roundAnswered(from, m)
 	}
+}
+
+func (t *term) roundAnswered(from api.NodeID, m *wire.ReadIndex) {
+	if m.WantsClock {
+		t.clocks.Hear(peerclock.Reading{Node: from, Run: m.Run, Time: time.Duration(m.Clock)}, m.Round, time.Duration(m.AskedAt), t.Now())
+		t.chooseClocks(m.Round)
+	}
+	t.releaseBarriers()
+}
+
+// pass reports whether enough nodes have answered a round, and if so has the leader go by their clocks.
+func (t *term) pass(round uint64) bool {
+	if !t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= round }) {
+		return false
+	}
+	if from := t.rounds.timedFrom; from == 0 || round < from {
+		return true
+	}
+	return t.chooseClocks(round)
 }
 
 func (t *term) releaseBarriers() {
 	c := &t.rounds
+	var passed uint64
 	for len(c.waiting) > 0 {
 		first := c.waiting[0]
-		if first.index > t.r.applied.Index || !t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= first.round }) {
+		if first.index > t.r.applied.Index {
 			return
+		}
+		if first.round != passed {
+			if enough := t.pass(first.round); !enough {
+				return
+			}
+			passed = first.round
 		}
 		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
 		invariant.Check(t.r.applied.Term == t.number || t.standstill != nil, "a leader reads only once it has applied every earlier term, or knows what those leave undecided")

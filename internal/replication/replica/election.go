@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -38,6 +38,8 @@ const (
 	// A leader whose node is alive is given up after this long a silence.
 	leaderTimeout    = missedHeartbeats * idleHeartbeat
 	missedHeartbeats = 4
+	// A program of data format 5 or earlier promises its leader not to vote for this long.
+	oldPromiseTime = 125 * time.Millisecond
 )
 
 type election struct {
@@ -62,8 +64,8 @@ type election struct {
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
 	heldVote *wire.RaftMessage
 	heldAt   time.Duration
-	// A vote that came while this replica was bound by a promise.
-	deferredVote *wire.RaftMessage
+	// It neither campaigns nor votes before this: see keepOldPromise.
+	promisedUntil time.Duration
 	// The version of the shard's plan that the last leader had, if it has told this replica to take over.
 	biddenUnder uint64
 	// Raft is looking for where a follower's log ends, so empty appends matter in this turn.
@@ -220,11 +222,8 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		}
 		return
 	}
-	if !preVote && !isHandOver(w) && !r.isDecided(w.Term) {
-		if wait := r.stopPromising(); wait > 0 {
-			r.deferVote(w, wait)
-			return
-		}
+	if !isHandOver(w) && now < r.promisedUntil {
+		return // The candidate will ask again.
 	}
 	if isHandOver(w) {
 		r.succession.note(w.From, w.Term, now)
@@ -249,24 +248,15 @@ func (r *replica) outranks(rival rejoin.Position, now time.Duration) bool {
 	return crossed && rival == r.lastEntry() && r.rank() == 0
 }
 
-// isHandOver reports whether a vote is asked for at the bidding of the last leader, which has renounced its lease.
+// isHandOver reports whether a vote is asked for at the bidding of the last leader.
 func isHandOver(vote *wire.RaftMessage) bool { return string(vote.Context) == handOverContext }
 
-// isDecided reports whether a term's election is over. A late request for a vote in it must not stop the promising.
-func (r *replica) isDecided(term api.Term) bool {
-	return term < r.raftTerm() || term == r.raftTerm() && r.raft.BasicStatus().Lead != 0
-}
-
-// deferVote keeps the latest request for a vote until this replica's promise has ended.
-func (r *replica) deferVote(w *wire.RaftMessage, wait time.Duration) {
-	from, vector := r.senderNode, r.rejoin.Hash()
-	r.deferredVote = w
-	r.campaignAt = max(r.campaignAt, r.set.Lane.Now()+wait+r.backoff)
-	r.after(wait, func() {
-		if r.deferredVote == w && r.heeds(from, vector, w.From, w.To) {
-			r.receiveRaft(from, w)
-		}
-	})
+// keepOldPromise is for a replica that an older program may have run until some time. That program's leaders answer
+// lookups without a round while they have their followers' promises.
+func (r *replica) keepOldPromise(givenBy time.Duration) {
+	if r.set.View().Format < version.Format6 {
+		r.promisedUntil = givenBy + oldPromiseTime
+	}
 }
 
 // A replica that has applied its own removal cannot campaign. If its log is the
@@ -324,9 +314,6 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
 		r.succession.until, r.voteTime = 0, 0
 		r.vacancy = cause.ElectedLeaderLeft
-		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
-		term := r.raftTerm()
-		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
 		r.releaseParked()
 	case r.leader != 0:
 		// A newer term has begun, and its candidate is at work.
@@ -358,7 +345,7 @@ func (r *replica) leaderLost(step time.Duration) {
 	_ = r.raft.ForgetLeader() // It fails only in a mode that we do not use.
 	r.touch()
 	r.flush() // Raft reports only changes, and must see this one before the leader's next message.
-	now, wait := r.set.Lane.Now(), max(r.stopPromising(), 0)+time.Duration(r.rank())*step
+	now, wait := r.set.Lane.Now(), time.Duration(r.rank())*step
 	r.leader, r.backoff, r.campaignAt = 0, campaignWait, now+wait
 	if held := r.heldVote; held != nil && now-r.heldAt < maxCampaignWait {
 		r.heldVote = nil
@@ -410,13 +397,8 @@ func (r *replica) campaign() {
 	if !r.normal() || r.rejoin.RecoverIfStranded() {
 		return
 	}
-	if from := r.set.CampaignFrom; r.set.Lane.Now() < from {
+	if from := max(r.set.CampaignFrom, r.promisedUntil); r.set.Lane.Now() < from {
 		r.campaignAt = from + time.Duration(r.rank())*startDelay
-		return
-	}
-	if wait := r.stopPromising(); wait > 0 {
-		r.campaignAt = r.set.Lane.Now() + wait
-		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
 	longest := maxCampaignWait

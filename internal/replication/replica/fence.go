@@ -62,7 +62,6 @@ func (t *term) forget(fenced []api.ReplicaID) bool {
 	}
 	status := t.r.raft.Status() // This leaves the fast path, which may add to the held acknowledgements.
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })
-	t.lease.Forget()
 	for _, id := range fenced {
 		t.follower(id).confirmed, t.follower(id).answer = 0, nil
 		if status.Progress[uint64(id)].Match > status.GetCommit() {

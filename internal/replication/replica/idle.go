@@ -136,7 +136,7 @@ func (r *replica) shunsSickNode(now time.Duration) bool {
 // showsUse reports whether a request is a client's, or a step of one. After a power cut every index shard
 // calls every one of its sources, and if that counted, all of them would be in use.
 func showsUse(req *wire.Request) bool {
-	return req.ForClient() || req.Bulk() || req.GetIntent() != nil || req.MayUseLeaderLease()
+	return req.ForClient() || req.Bulk() || req.GetIntent() != nil || req.ServesLookups()
 }
 
 // crowded reports whether so many replicas are awake that those which are not in use take turns at the ticks.
@@ -308,7 +308,7 @@ func (t *term) idle(now time.Duration) bool {
 	r, group := t.r, t.r.applied.Group
 	// A heartbeat that is due at any other time than the next second has news for the followers.
 	told := t.heartbeatAt == nextSecond(t.beatenAt) && t.heartbeatAt > now
-	quiet := now-t.activeAt >= quietFor && t.load.low() && len(t.rounds.waiting) == 0 && !t.lease.Wanted(now)
+	quiet := now-t.activeAt >= quietFor && t.load.low() && len(t.rounds.waiting) == 0
 	working := len(t.batches) > 0 || len(t.jobs) > 0 || len(group.Learners) > 0
 	if !told || !quiet || !t.placed || working || r.set.wasAbsent() {
 		return false

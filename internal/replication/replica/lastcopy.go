@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -12,6 +13,9 @@ import (
 // the loss. It then goes on from its state and from its log up to the first hole. Its terms jump, as those of a shard
 // do whose majority was given up. So no version or id is used twice, and indexes that knew more are rebuilt.
 
+// ErrLossNotAccepted is wrapped by the error with which such a replica stops its node.
+var ErrLossNotAccepted = errors.New("it has lost part of its log or state")
+
 func (s *Set) holdsOnlyCopy(shard api.ShardID) bool {
 	return len(s.View().Shard(shard).GetMembers()) == 1
 }
@@ -19,8 +23,7 @@ func (s *Set) holdsOnlyCopy(shard api.ShardID) bool {
 // mustBeRepairable stops the node before the loss is noted in the log, so every start finds the same.
 func (s *Set) mustBeRepairable(shard api.ShardID) {
 	if s.holdsOnlyCopy(shard) && !s.AcceptLoss {
-		s.Fatal(fmt.Errorf("the only replica of shard %d has lost part of its log or state; keep the data directory, and restore a backup, "+
-			"or save what can still be read with `ledgerline extract`, and start the node once with --accept-data-loss, which goes on without what is lost", shard))
+		s.Fatal(fmt.Errorf("this is the only replica of shard %d, and %w", shard, ErrLossNotAccepted))
 	}
 }
 

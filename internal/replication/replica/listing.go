@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -184,10 +183,7 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	if r := s.byShard[sh.Id]; r.normal() {
 		// A new table need not wait. Only the node's last run can have made this replica before, promised, and died
 		// before a sync.
-		r.withPromise(func(p *lease.Promise) {
-			*p = lease.Promise{}
-			p.Presume(0)
-		})
+		r.keepOldPromise(0)
 	}
 }
 

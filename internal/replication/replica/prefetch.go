@@ -68,6 +68,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if read == nil {
 		return false
 	}
+	req.Timeline.Await(shard.AwaitsDisk, s.Lane)
 	r.countPlace(req)
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
@@ -93,7 +94,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 			if !req.Answered() {
 				s.Lane.Causes().Wait(req.Class(), cause.DiskReads, s.Lane.Now()-since)
 				req.Prefetched = reads
-				s.Meter.Resume(r.shard, req.Request, func() { reads.Use(func() { r.serve(req) }) })
+				s.Meter.Resume(r.shard, req, func() { reads.Use(func() { r.serve(req) }) })
 			}
 			q.start(s.Lane)
 		})

@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/fastpath"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
@@ -114,7 +113,7 @@ func (r *replica) startRaft() {
 		r.set.Fatal(err)
 	}
 	r.raft = node
-	r.withPromise(func(p *lease.Promise) { p.Presume(r.set.Lane.Now()) })
+	r.keepOldPromise(r.set.Lane.Now())
 	r.publishTerm()
 	r.leaderLost(startDelay)
 	r.touch()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/usage"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
@@ -33,6 +34,7 @@ type requests struct {
 	// cancelled holds the calls of other shards that the next sweep is to end.
 	cancelled map[callID]bool
 	places    map[uint64]int // how many of them each account has, or nil
+	watchers  *usage.Watchers
 }
 
 type callID struct {
@@ -61,7 +63,8 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 		if (r.dirty || r.raft.Fast()) && r.raft.Commit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
-		s.Meter.Serve(id, req.Request, func() {
+		r.watch(req)
+		s.Meter.Serve(id, req, func() {
 			if !r.prefetch(req) {
 				r.serve(req)
 			}
@@ -74,6 +77,17 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	} else {
 		req.Fail(api.Errorf(api.Error_SHARD_GONE, "shard %d no longer exists", id))
 	}
+}
+
+// watch has the waits of a client's request counted.
+func (r *replica) watch(req *shard.Request) {
+	if !req.Timeline.Kept() {
+		return
+	}
+	if r.watchers == nil {
+		r.watchers = r.set.Meter.WatchersOf(r.shard)
+	}
+	r.watchers.Watch(r.shard, req)
 }
 
 func (r *replica) serve(req *shard.Request) {
@@ -119,6 +133,7 @@ func (r *replica) serve(req *shard.Request) {
 	case r.leader != 0 && r.leader != r.id:
 		req.Fail(notLeader(r.shard, req.Leader))
 	default:
+		req.Timeline.Await(shard.AwaitsLeader, r.set.Lane)
 		r.parked = append(r.parked, parked{req, r.set.Lane.Now(), min(req.Deadline, r.set.Lane.Now()+maxPark)})
 	}
 	r.expireSoon(req, r.set.Lane.Now())
@@ -141,6 +156,9 @@ func (r *replica) avoided() bool {
 // serve passes on all but the requests that concern Raft itself.
 func (t *term) serve(req *shard.Request) {
 	t.r.countLoad(req.Request)
+	if req.GetTransact() != nil || req.GetTransactGet() != nil {
+		req.Timeline.Await(shard.AwaitsShards, t.r.set.Lane) // Each of them does its part under a request of its own.
+	}
 	switch {
 	case req.GetCheckReplicas() != nil:
 		t.checker.Serve(req)
@@ -351,6 +369,7 @@ func (e env) Share(req *shard.Request, work func()) {
 		share = &e.r.set.Lane.Writes
 	}
 	if !share.Try(link, func() { e.resumeWith(req, work) }) {
+		req.Timeline.Await(shard.AwaitsLane, e.r.set.Lane)
 		share.Queue(sched.Job{Account: req.Account, Link: link, Request: req, Run: func() { e.resumeWith(req, work) }})
 	}
 }
@@ -367,7 +386,7 @@ func (e env) resumeWith(req *shard.Request, work func()) {
 }
 
 func (e env) Charge(req *shard.Request, work func()) {
-	e.r.set.Meter.Resume(e.r.shard, req.Request, work)
+	e.r.set.Meter.Resume(e.r.shard, req, work)
 }
 
 func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
@@ -399,6 +418,7 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 		e.r.set.Counters.BaseReads.Add(1)
 	}
 	e.r.countLoad(req)
+	parent.Timeline.Await(shard.AwaitsShards, e.r.set.Lane)
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.resume() {
 			e.Charge(parent, func() { done(reply) })

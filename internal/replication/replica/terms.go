@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -22,23 +21,22 @@ type Terms struct {
 // published belongs to one replica, and is guarded by the lock of its Terms.
 type published struct {
 	term, vectorHash uint64
-	promise          lease.Promise
 }
 
-// Answer turns a round's question into a follower's answer, and reports whether it has one.
-func (ts *Terms) Answer(m *wire.ReadIndex, now time.Duration) bool {
+// Answer turns a round's question into the answer of some run of a node, and reports whether it has one.
+// It gives no promise, so an older program's leader has no lease by it, and makes a round for each read.
+func (ts *Terms) Answer(m *wire.ReadIndex, run uint64, now time.Duration) bool {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	p := ts.byReplica[m.To]
-	if p == nil {
+	if p := ts.byReplica[m.To]; p != nil {
+		m.Current, m.VectorHash = api.Term(p.term), p.vectorHash
+	} else if m.To != 0 || !m.WantsClock {
 		return false
 	}
-	promises := m.Promise != nil && m.Term == api.Term(p.term) && p.promise.Give(m.Term, now)
-	if !promises {
-		m.Promise = nil
+	m.From, m.To, m.Ack, m.Promise = m.To, m.From, true, nil
+	if m.WantsClock {
+		m.Clock, m.Run = int64(now), run
 	}
-	m.From, m.To, m.Ack = m.To, m.From, true
-	m.Current, m.VectorHash = api.Term(p.term), p.vectorHash
 	return true
 }
 
@@ -71,17 +69,4 @@ func (r *replica) publishTerm() {
 	if ts.byReplica[r.id] = &r.published; r.shard == api.CatalogShard {
 		ts.ofCatalog = r.id
 	}
-}
-
-func (r *replica) withPromise(f func(*lease.Promise)) {
-	r.set.Terms.mu.Lock()
-	defer r.set.Terms.mu.Unlock()
-	f(&r.published.promise)
-}
-
-// stopPromising returns how long the replica must still wait before it campaigns or votes.
-func (r *replica) stopPromising() (wait time.Duration) {
-	term := r.raftTerm()
-	r.withPromise(func(p *lease.Promise) { wait = p.Stop(term) - r.set.Lane.Now() })
-	return wait
 }

@@ -8,6 +8,7 @@
 //	subject.go  what a request is about
 //	sketch.go   keeping the heaviest of many
 //	report.go   the last seconds as rows, and the sum of several lanes or nodes
+//	waits.go    apart from all that: how long each table's requests take, and the slowest
 package usage
 
 import (
@@ -17,6 +18,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -26,23 +28,31 @@ const (
 	periods      = 3
 
 	// A piece of work that takes this long is always recorded, which adds under 1% to it.
-	longPiece = 100 * time.Microsecond
+	longPiece = 250 * time.Microsecond
 	// Of the shorter ones, one in n is recorded and counts n times. Each period begins with n = 1, and n grows by one
 	// for so many samples. So a quiet lane is measured exactly, and the samples grow only as the root of the load.
-	samplesPerStep = 32
+	samplesPerStep = 8
+
+	// DefaultSlowAfter is four times what a write should take at worst.
+	DefaultSlowAfter = 100 * time.Millisecond
 )
 
 // Clock must be safe for concurrent use.
 type Clock interface{ Now() time.Duration }
 
-// Meter belongs to one lane. Only Report may be called from elsewhere.
+// Meter belongs to one lane. Only Report, SumWaits and TakeSlow may be called from elsewhere.
 type Meter struct {
+	// SlowAfter is how long a slow call takes. It may be changed until the lane runs.
+	SlowAfter time.Duration
+
 	clock Clock
 	view  func() *topology.View
 
 	// running is the request that is being worked on, or nil. Work for others has taken nested of its time so far.
-	running *wire.Request
+	running *shard.Request
 	nested  time.Duration
+	// answer is set if that request has been answered meanwhile.
+	answer answer
 	// chance is not the lane's, so that measuring changes nothing in a simulation.
 	chance  rand.PCG
 	samples uint64
@@ -53,6 +63,10 @@ type Meter struct {
 	recorded struct {
 		sync.Mutex
 		periods [periods]*period
+	}
+	tables struct {
+		sync.Mutex
+		byID map[api.TableID]*Watchers
 	}
 }
 
@@ -65,14 +79,16 @@ type period struct {
 
 // NewMeter returns a meter that takes next to no memory until it has work to record.
 func NewMeter(clock Clock, view func() *topology.View) *Meter {
-	return &Meter{clock: clock, view: view}
+	m := &Meter{SlowAfter: DefaultSlowAfter, clock: clock, view: view}
+	m.tables.byID = map[api.TableID]*Watchers{}
+	return m
 }
 
 // Serve runs the first piece of a shard's work on a request, and counts the call.
-func (m *Meter) Serve(id api.ShardID, req *wire.Request, work func()) { m.run(id, req, true, work) }
+func (m *Meter) Serve(id api.ShardID, req *shard.Request, work func()) { m.run(id, req, true, work) }
 
 // Resume runs a later piece.
-func (m *Meter) Resume(id api.ShardID, req *wire.Request, work func()) { m.run(id, req, false, work) }
+func (m *Meter) Resume(id api.ShardID, req *shard.Request, work func()) { m.run(id, req, false, work) }
 
 // Add counts a piece that has run off the lane.
 func (m *Meter) Add(id api.ShardID, req *wire.Request, took time.Duration) {
@@ -82,7 +98,12 @@ func (m *Meter) Add(id api.ShardID, req *wire.Request, took time.Duration) {
 }
 
 // Running returns the request that the lane is working on, or nil.
-func (m *Meter) Running() *wire.Request { return m.running }
+func (m *Meter) Running() *wire.Request {
+	if m.running == nil {
+		return nil
+	}
+	return m.running.Request
+}
 
 // piece is a stretch of work on one request.
 type piece struct {
@@ -92,19 +113,23 @@ type piece struct {
 	first bool
 }
 
-func (m *Meter) run(id api.ShardID, req *wire.Request, first bool, work func()) {
+func (m *Meter) run(id api.ShardID, req *shard.Request, first bool, work func()) {
 	if req == m.running || req.Operation() == "" {
 		work()
 		return
 	}
-	outer, outerNested := m.running, m.nested
-	m.running, m.nested = req, 0
-	began := m.clock.Now()
+	outer, outerNested, outerAnswer := m.running, m.nested, m.answer
+	m.running, m.nested, m.answer = req, 0, answer{}
+	body, began := req.Request, m.clock.Now()
+	req.Timeline.BeginWork(began)
 	work()
 	now := m.clock.Now()
-	own := now - began - m.nested
-	m.running, m.nested = outer, outerNested+now-began
-	m.sample(piece{id, req, own, first}, now)
+	req.Timeline.EndWork(now)
+	if m.answer.watcher != nil {
+		m.answer.count(req)
+	}
+	m.sample(piece{id, body, now - began - m.nested, first}, now)
+	m.running, m.nested, m.answer = outer, outerNested+now-began, outerAnswer
 }
 
 func (m *Meter) sample(p piece, now time.Duration) {

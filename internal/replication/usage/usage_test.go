@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -47,7 +48,7 @@ func newLane() *lane {
 func (l *lane) Now() time.Duration { return l.now }
 
 func (l *lane) serve(id api.ShardID, req *wire.Request, took time.Duration) {
-	l.Serve(id, req, func() { l.now += took })
+	l.Serve(id, &shard.Request{Request: req}, func() { l.now += took })
 }
 
 // top ends the first five seconds.
@@ -84,7 +85,7 @@ func TestAFewCostlyCallsOutrankManyCheapOnes(t *testing.T) {
 			count.GetQuery().Count = true
 			l.serve(byMerchant, count, time.Microsecond)
 			for range 40 {
-				l.Resume(byMerchant, count, func() { l.now += time.Millisecond })
+				l.Resume(byMerchant, &shard.Request{Request: count}, func() { l.now += time.Millisecond })
 			}
 		}
 	}
@@ -128,10 +129,10 @@ func TestOneCallThatWasHeldUpDoesNotRank(t *testing.T) {
 func TestWorkForAnotherRequestIsNotChargedToTheOneThatSetsItOff(t *testing.T) {
 	l := newLane()
 	for range 10 {
-		outer := get(1, field("id", 1))
+		outer := &shard.Request{Request: get(1, field("id", 1))}
 		l.Serve(orders, outer, func() {
 			l.Resume(orders, outer, func() { l.now += time.Millisecond })
-			l.Resume(orders, get(2, field("id", 2)), func() { l.now += 4 * time.Millisecond })
+			l.Resume(orders, &shard.Request{Request: get(2, field("id", 2))}, func() { l.now += 4 * time.Millisecond })
 		})
 	}
 	rows := l.top(api.TopRequest_CALLER)
@@ -217,7 +218,7 @@ func TestMalformedRequestsAreChargedToTheirCaller(t *testing.T) {
 			t.Errorf("a row is named %q", row.Name)
 		}
 	}
-	near(t, "the time of one kind of call", l.top(api.TopRequest_CALLER)[0].Time, 0.1, 0)
+	near(t, "the time of one kind of call", l.top(api.TopRequest_CALLER)[0].Time, 1000*longPiece.Seconds(), 0)
 }
 
 // mix has gets, puts and queries of many keys and callers.
@@ -230,19 +231,36 @@ func mix() (shards []api.ShardID, requests []*wire.Request) {
 	return shards, requests
 }
 
+// serveMix returns a function that takes the next of those through all that a meter does.
+func serveMix(m *Meter, work func()) func() {
+	shards, requests := mix()
+	req, watchers, reply, i := &shard.Request{}, m.WatchersOf(orders), &wire.Reply{}, 0
+	m.SlowAfter = math.MaxInt64
+	return func() {
+		i = (i + 1) % len(requests)
+		req.Request, req.Timeline = requests[i], shard.Timeline{}
+		req.Timeline.Arrive(1)
+		watchers.Watch(shards[i], req)
+		m.Serve(shards[i], req, func() {
+			work()
+			req.Watcher.Answered(req, reply)
+		})
+	}
+}
+
 func TestAWarmMeterAllocatesNothing(t *testing.T) {
 	l := newLane()
-	shards, requests := mix()
+	serve := serveMix(l.Meter, func() { l.now += time.Millisecond }) // Every one is recorded.
 	round := func() {
-		for i, req := range requests {
-			l.serve(shards[i], req, time.Millisecond) // Every one is recorded.
+		for range 3000 {
+			serve()
 		}
 	}
 	for range 20 {
 		round()
 	}
 	if allocations := testing.AllocsPerRun(10, round); allocations > 0 {
-		t.Errorf("%v allocations for %d requests", allocations, len(requests))
+		t.Errorf("%v allocations in a round", allocations)
 	}
 }
 
@@ -257,14 +275,14 @@ func (c *pacedClock) Now() time.Duration {
 	return c.now
 }
 
-func BenchmarkPiece(b *testing.B) {
+func BenchmarkRequest(b *testing.B) {
 	for _, rate := range []time.Duration{10_000, 100_000} {
 		b.Run(fmt.Sprint(int(rate), " a second"), func(b *testing.B) {
 			m := NewMeter(&pacedClock{epoch: time.Now(), step: time.Second / rate / 2}, func() *topology.View { return shop })
-			shards, requests := mix()
+			serve := serveMix(m, func() {})
 			b.ReportAllocs()
-			for i := 0; b.Loop(); i = (i + 1) % len(requests) {
-				m.Serve(shards[i], requests[i], func() {})
+			for b.Loop() {
+				serve()
 			}
 		})
 	}

@@ -38,7 +38,7 @@ func (d *definer) followCatalog() {
 	// A build that has failed lists the records that it failed on, and no shard needs those in its log.
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
 	table.Definitions = nil // Only backups need these.
-	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}, func(any) {
+	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table), DroppedOrders: l.droppedOrders(table)}, func(any) {
 		d.proposed, l.definedAt = false, l.state.Lsn
 		if l.fenced && !wasFenced {
 			l.fencing = true

@@ -46,14 +46,17 @@ type touched struct {
 }
 
 func (t *touched) Set(key, value []byte) {
-	if key[0] != changePrefix { // The change log stays behind, and each replica cuts its batches in its own way.
+	// The change log stays behind, and each replica cuts its batches in its own way. The record of moves stays too.
+	if key[0] != changePrefix && key[0] != movePrefix {
 		t.keys = protowire.AppendBytes(t.keys, key)
 	}
 	t.Space.Set(key, value)
 }
 
 func (t *touched) Delete(key []byte) {
-	t.keys = protowire.AppendBytes(t.keys, key)
+	if key[0] != movePrefix {
+		t.keys = protowire.AppendBytes(t.keys, key)
+	}
 	t.Space.Delete(key)
 }
 

@@ -87,7 +87,9 @@ func (m *machine) inheritIfFinal() {
 			oldest = f.Table
 		}
 		s.TrailLeftBehindMs = max(s.TrailLeftBehindMs, f.TrailUntilMs)
+		s.InheritedOrders |= f.MovedOrders
 	}
+	s.MovedOrders = s.InheritedOrders
 	m.endCopies()
 	m.inheritEras(finals)
 	s.Lsn, m.timelines = first.Lsn-1, wire.Timelines{Ancestors: m.inheritedAncestors(step, finals)}

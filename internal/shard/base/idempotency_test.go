@@ -14,6 +14,7 @@ type instantTerm struct {
 	replicas []*machine
 }
 
+func (instantTerm) AgreedTime() time.Time  { return time.Unix(0, 0) }
 func (instantTerm) ClusterTime() time.Time { return time.Unix(0, 0) }
 
 func (t instantTerm) Propose(command []byte, done func(any)) {

@@ -143,10 +143,7 @@ func (l *leader) Serve(req *shard.Request) {
 		l.txns.home.Serve(req)
 	case *wire.Request_TxnStep:
 		l.txns.Step(req, op.TxnStep)
-	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
-		l.serveRead(req)
-	case *wire.Request_Query:
-		req.NoLeaderLease = true // It reads records, so it leans on no clock.
+	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan, *wire.Request_Query:
 		l.serveRead(req)
 	case *wire.Request_Fetch:
 		l.feeder.fetch(req, op.Fetch)

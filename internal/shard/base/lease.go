@@ -12,7 +12,7 @@ import (
 
 // A source lease is this shard's promise to one index shard: for a while, no commit will remove an entry
 // there, or outdate the record that one carries, without first placing a leave mark on it. Only under that
-// promise does the index shard trust an unmarked row. (A leader lease is another thing: see package lease.)
+// promise does the index shard trust an unmarked row.
 //
 // A dead index shard must not stop writes, so when marks fail the leader
 // stops granting, waits out the last lease, and commits unmarked. The index

@@ -26,13 +26,13 @@ func (m *machine) localRow(at int, key, doc []byte) ([]byte, error) {
 }
 
 // addLocalRows adds to a commit, which has its whole new record or deletes one, what it does to the local indexes.
-func (m *machine) addLocalRows(c *wire.Commit, old []byte) *api.Error {
-	for at, x := range m.locals {
+func (l *leader) addLocalRows(c *wire.Commit, old []byte) *api.Error {
+	for at, x := range l.locals {
 		if err := x.CheckTypes(old, c.Record); err != nil {
 			return shard.AsError(err)
 		}
-		before, _ := m.localRow(at, c.Key, old) // The index is as old as the record, so that was indexable.
-		after, err := m.localRow(at, c.Key, c.Record)
+		before, _ := l.localRow(at, c.Key, old) // The index is as old as the record, so that was indexable.
+		after, err := l.localRow(at, c.Key, c.Record)
 		switch {
 		case err != nil:
 			return shard.AsError(err)
@@ -43,6 +43,9 @@ func (m *machine) addLocalRows(c *wire.Commit, old []byte) *api.Error {
 		}
 		if after != nil {
 			c.LocalPuts = append(c.LocalPuts, after)
+		}
+		if before != nil && after != nil && l.hasFormat6() {
+			c.LocalMoves = append(c.LocalMoves, &wire.Move{Local: uint32(at), From: before[2:], To: after[2:]})
 		}
 	}
 	return nil
@@ -63,6 +66,8 @@ type order struct {
 	// prefix precedes each of its keys in the space.
 	prefix []byte
 	local  bool
+	// rowsOf, unless nil, is the index whose rows a scan makes from the records.
+	rowsOf *schema.Index
 }
 
 func (m *machine) orderNamed(index string) (order, error) {
@@ -75,4 +80,21 @@ func (m *machine) orderNamed(index string) (order, error) {
 		}
 	}
 	return order{}, api.Errorf(api.Error_INVALID, "shard %d is a base shard, and table %q has no local index %.64q", m.id, m.table.Name, index)
+}
+
+// orderOfRows is for the scan of an index that reads the table. The caller's catalog may have an index that is gone.
+func (m *machine) orderOfRows(index string, identity uint64) (order, error) {
+	o := order{Index: m.primary, prefix: []byte{recordPrefix}}
+	if local, err := m.orderNamed(index); err == nil && local.local {
+		o.rowsOf = local.Index
+	}
+	for _, b := range m.builds {
+		if b.Name == index && b.schema.RowsIdentity() == identity {
+			o.rowsOf = b.schema
+		}
+	}
+	if o.rowsOf == nil {
+		return o, api.Errorf(api.Error_SHARD_GONE, "index %.64q has been dropped or replaced", index)
+	}
+	return o, nil
 }

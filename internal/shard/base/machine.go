@@ -30,6 +30,7 @@ const (
 	idempotencyPrefix = 'i'                    // + epoch + request → wire.IdempotencyRecord
 	packPrefix        = 'j'                    // + epoch + request → the results of that request and of some lesser ones
 	timelinesPrefix   = 'l'                    // → wire.Timelines
+	movePrefix        = 'm'                    // + what package moves adds
 	patchPrefix       = layout.PatchPrefix     // + key → wire.Stored
 	recordPrefix      = layout.RecordPrefix    // + key → wire.Stored
 	tombstonePrefix   = layout.TombstonePrefix // + key → wire.Tombstone
@@ -189,6 +190,7 @@ func (m *machine) applyOther(data []byte) any {
 	case c.Txn != nil:
 		return m.applyTxn(c.Txn)
 	case c.Define != nil:
+		m.state.MovedOrders |= c.DroppedOrders
 		m.define(c.Define.CloneVT())
 		if v := c.Resumption; v != nil {
 			m.beginEra(v.Era, v.Timeline, v.Skipped)
@@ -292,6 +294,7 @@ func (m *machine) store(c *wire.Commit) {
 	}
 	m.storeRows(c, m.space.Set, m.space.Delete)
 	m.storeLocalRows(c)
+	m.recordMoves(c)
 	if c.Undo != nil {
 		m.keepUndo(c)
 	}
@@ -337,6 +340,7 @@ func (m *machine) adopt(table *api.Table) {
 			continue
 		}
 		b := &build{Index: x, schema: m.prepared.Indexes[i], scan: &wire.Scan{Build: x.Build, Start: m.state.Lsn}}
+		b.scan.MovedBefore = m.state.MovedOrders&b.schema.OrderBit() != 0
 		if at := slices.IndexFunc(old, func(s *wire.Scan) bool { return s.Build == x.Build }); at >= 0 {
 			b.scan = old[at]
 		}

@@ -77,7 +77,8 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		if next := entryUnder(after, valueOf(e)).Key; !bytes.Equal(e.Key, next) {
 			leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, e, b.widthOf(old, valueOf(e)))
 			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.hasFormat5()
-			leave.Reorders = next != nil && l.hasFormat5()
+			leave.Recorded = next != nil && l.hasFormat6()
+			leave.Reorders = next != nil && l.hasFormat5() && !leave.Recorded
 			c.Mutations = append(c.Mutations, leave)
 			l.needMark(w, b, leave)
 		}

@@ -95,7 +95,12 @@ func (r *reads) query(req *shard.Request) {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	p.Finish(pg.QueryReply, pg.end, schema.Stamp{}, r.term.View().Format)
+	stamp, followsOn := r.stampOf(o, p)
+	if !followsOn {
+		req.Fail(schema.CursorCrossed(req.GetQuery().Index, len(req.GetQuery().Tokens) > 0))
+		return
+	}
+	p.Finish(pg.QueryReply, pg.end, stamp, r.term.View().Format)
 	r.send(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
 		return bytes.HasPrefix(changed, p.Value)
 	})
@@ -103,12 +108,21 @@ func (r *reads) query(req *shard.Request) {
 
 // planOf checks a scan, or if that is nil a query.
 func (m *machine) planOf(s *api.ScanRequest, q *api.QueryRequest) (o order, p *schema.Plan, err error) {
-	if o, err = m.orderNamed(cmp.Or(s.GetIndex(), q.GetIndex())); err != nil {
-		return o, nil, err
+	if s.GetRowsOf() != 0 {
+		o, err = m.orderOfRows(s.Index, s.RowsOf)
+	} else {
+		o, err = m.orderNamed(cmp.Or(s.GetIndex(), q.GetIndex()))
 	}
-	if s == nil {
+	switch {
+	case err != nil:
+	case s == nil:
 		p, err = o.Plan(q)
-	} else if p, err = o.ScanPlan(s); err == nil {
+	case o.rowsOf != nil:
+		p, err = o.rowsOf.TableScanPlan(o.Index, s)
+	default:
+		p, err = o.ScanPlan(s)
+	}
+	if err == nil && s != nil {
 		p.MaxBytes = min(p.MaxBytes, maxReplyBytes) // The caller may join it to the pages of other shards.
 	}
 	return o, p, err
@@ -118,21 +132,46 @@ type page struct {
 	*api.QueryReply
 	keys [][]byte
 	// end is the key after which further rows may lie, or nil if there are none.
-	end []byte
+	end  []byte
+	size int
+}
+
+func (pg *page) fills(p *schema.Plan) bool { return len(pg.keys) == p.Limit || pg.size >= p.MaxBytes }
+
+// add copies a row, which has some fields unless the plan asks for whole records.
+func (pg *page) add(p *schema.Plan, key, fields []byte, stored *wire.Stored) {
+	if p.Whole {
+		fields, pg.Versions = stored.Record, append(pg.Versions, stored.Version)
+	}
+	both := slices.Concat(key, fields)
+	pg.keys, pg.Records = append(pg.keys, both[:len(key):len(key)]), append(pg.Records, both[len(key):])
+	pg.size += len(fields)
+}
+
+// addAll adds the rows that one record has in an index, and reports whether the page had room for all.
+func (pg *page) addAll(p *schema.Plan, rows []schema.Entry, stored *wire.Stored) bool {
+	for _, row := range rows {
+		if pg.fills(p) {
+			pg.end = pg.keys[len(pg.keys)-1]
+			return false
+		}
+		pg.add(p, row.Key, row.Fields, stored)
+	}
+	return true
 }
 
 func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
 	pg.QueryReply, p.Format = &api.QueryReply{LagMs: new(uint32)}, r.term.View().Format
 	var last []byte
-	var size, examined, examinedBytes, hidden int
+	var examined, examinedBytes, hidden int
 	r.visit(o, p, func(key []byte, stored *wire.Stored) bool {
-		full := len(pg.keys) == p.Limit || size >= p.MaxBytes
+		full := pg.fills(p)
 		searchedEnough := examined >= maxExaminedRows || examinedBytes >= maxExaminedBytes || p.Spent()
 		if full || searchedEnough || hidden*hiddenRowBytes >= maxReplyBytes {
 			pg.end, pg.StoppedEarly = last, !full
 			return false
 		}
-		last = append(last[:0], key...)
+		last = cmp.Or(o.rowsOf, o.Index).AppendEndOfRecord(last[:0], key)
 		examined++
 		if stored.Version == 0 { // A tombstone hides it.
 			hidden++
@@ -146,22 +185,25 @@ func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
 				return false
 			}
 		}
+		var rows []schema.Entry
+		if accepted && o.rowsOf != nil {
+			rows = o.rowsOf.RowsInTable(p, stored.Record, key)
+			accepted = len(rows) > 0
+		}
 		if accepted {
 			accepted, err = p.Accepts(stored.Record)
 		}
 		if !accepted {
 			return err == nil
 		}
-		row := stored.Record
-		if p.Whole {
-			pg.Versions = append(pg.Versions, stored.Version)
-		} else {
-			e, _, _ := o.Entry(row, o.RecordKey(key))
-			row = e.Fields
+		if o.rowsOf != nil {
+			return pg.addAll(p, rows, stored)
 		}
-		both := slices.Concat(key, row)
-		pg.keys, pg.Records = append(pg.keys, both[:len(key):len(key)]), append(pg.Records, both[len(key):])
-		size += len(row)
+		var e schema.Entry
+		if !p.Whole {
+			e, _, _ = o.Entry(stored.Record, o.RecordKey(key))
+		}
+		pg.add(p, key, e.Fields, stored)
 		return true
 	})
 	p.Trim(pg.QueryReply)
@@ -206,7 +248,7 @@ func (m *machine) prefetchPage(req *shard.Request) func(kv.Reader) {
 		return nil
 	}
 	rows, size := p.Limit, p.MaxBytes
-	if p.Filtered() {
+	if p.Filtered() || o.rowsOf != nil {
 		rows, size = maxExaminedRows, maxExaminedBytes
 	}
 	return func(r kv.Reader) {

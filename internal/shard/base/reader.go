@@ -63,6 +63,7 @@ func (l *leader) answerRead(req *shard.Request) {
 // replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
 // Every answer that shows records leaves through here.
 func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
+	req.Timeline.Await(shard.AwaitsRecord, l.term)
 	switch {
 	case !l.txns.Quiet() && req.GetChanges() == nil && l.txns.DelaysRead(req, shows, func() { l.answerRead(req) }):
 		// The answer may be out of date, and is read again. A change feed stops short of prepared branches instead.

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -37,7 +38,12 @@ type timekeeper struct {
 	// origin is that of the cluster's time, or zero. Some clocks that may be right are dispute ahead of it.
 	origin  time.Time
 	dispute time.Duration
+	// agreed is the time that most clocks have reached. If capped, as from data format 6, nodes are told none beyond the ceiling.
 	agreed  time.Time
+	capped  bool
+	ceiling clustertime.Ceiling
+	// logged is the last ceiling that is logged or proposed, or nil.
+	logged *wire.TimeCeiling
 }
 
 // reading is what a node's last heartbeat said of the time. It has nothing but `at` if that may have been long on its way.
@@ -45,8 +51,8 @@ type reading struct {
 	at   time.Duration
 	turn uint64
 	wall time.Time
-	// told is the origin of the cluster's time, if the node knows that.
-	told time.Time
+	// told is the origin of the cluster's time, and ceiling that of its ceiling, if the node knows them.
+	told, ceiling time.Time
 }
 
 func (r reading) origin() time.Time { return r.wall.Add(-r.at) }
@@ -55,7 +61,7 @@ func (r reading) origin() time.Time { return r.wall.Add(-r.at) }
 func (k *timekeeper) now() time.Duration {
 	at := clustertime.At(k.own)
 	if k.readings == nil || at.LeaptSince(k.last) {
-		*k = timekeeper{own: k.own, clocks: k.clocks, since: at.Now, readings: map[api.NodeID]reading{}}
+		*k = timekeeper{own: k.own, clocks: k.clocks, logged: k.logged, since: at.Now, readings: map[api.NodeID]reading{}}
 	}
 	k.last = at
 	return at.Now
@@ -67,6 +73,9 @@ func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
 	r := reading{at: k.now()}
 	if before, ok := k.readings[heartbeat.Node]; ok && !heartbeat.Whole && r.at-before.at < downAfter {
 		r.wall = time.UnixMilli(heartbeat.WallMs)
+		if !heartbeat.NoCeiling && k.logged != nil {
+			r.ceiling = originOf(heartbeat.WallMs+heartbeat.GetToldAheadMs()+clustertime.UsualHeadroomMs+heartbeat.CeilingOffsetMs, r.at)
+		}
 		if heartbeat.ToldAheadMs != nil {
 			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)
 		}
@@ -102,7 +111,7 @@ func (k *timekeeper) vote(view *topology.View, heard census, called bool) {
 	if !waited { // A leap makes every node seem to have been long gone.
 		clocks = max(clocks, k.clocks)
 	}
-	k.clocks = clocks
+	k.clocks, k.capped = clocks, !version.Lacks(view.Format, version.Format6)
 	// For deleting, one node is never most of a cluster that has had three.
 	k.agreed = cmp.Or(clustertime.Agreed(shown, max(clocks, min(view.Size(), api.DefaultReplicas))), k.agreed)
 	if !called || len(origins) == 0 || len(origins) < len(heard) && !waited {
@@ -115,6 +124,9 @@ func (k *timekeeper) vote(view *topology.View, heard census, called bool) {
 		return
 	}
 	k.origin, k.dispute = origin, dispute(origins, origin)
+	if k.capped {
+		k.moveCeiling(byMost)
+	}
 }
 
 // dispute returns how far callers may be ahead of the cluster's time. Half of the clocks cannot move that, but they may
@@ -150,8 +162,11 @@ func (k *timekeeper) reply() *wire.CatalogReply {
 		return &wire.CatalogReply{}
 	}
 	reply := &wire.CatalogReply{ClusterTimeMs: k.origin.Add(now).UnixMilli(), ClockDisputeMs: k.dispute.Milliseconds()}
-	if !k.agreed.IsZero() {
-		reply.AgreedBehindMs = new(reply.ClusterTimeMs - k.agreed.UnixMilli())
+	if ceiling := k.ceilingMs(); ceiling != 0 {
+		reply.CeilingOffsetMs = ceiling - reply.ClusterTimeMs - clustertime.UsualHeadroomMs
+	}
+	if agreed := k.agreedMs(); agreed != 0 {
+		reply.AgreedBehindMs = new(reply.ClusterTimeMs - agreed)
 	}
 	return reply
 }

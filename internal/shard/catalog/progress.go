@@ -76,6 +76,7 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 		}
 	}
 	change := &wire.CatalogChange{Progress: p}
+	forgetBeforeMs := l.term.AgreedTime().Add(-forgetNotedAfter).UnixMilli()
 	var fellows, orphans []*api.Progress
 	for _, old := range l.noted {
 		switch silent := now.Sub(time.UnixMilli(old.HeardMs)); {
@@ -84,7 +85,7 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 				answer(r, &wire.CatalogReply{})
 				return
 			}
-		case silent > forgetNotedAfter && (old.Table != "" || p.Table == ""), // The last backup stays, however old, for its alert.
+		case old.HeardMs < forgetBeforeMs && (old.Table != "" || p.Table == ""), // The last backup stays, however old, for its alert.
 			old.Table == p.Table && old.Owner != 0 && strings.HasPrefix(old.Name, told.Name+"@") &&
 				(old.Name == beside || l.holderOf(old) == 0), // The consumer has got the plain name, or a new key.
 			old.Table != "" && l.ahead.TableNamed(old.Table).GetChanges() == nil:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -278,3 +279,7 @@ func (*benchShard) Hurry()                                    {}
 func (*benchShard) Spare() float64                            { return 1 }
 
 func (*benchShard) Causes() *cause.Counter { return nil }
+
+func (*benchShard) AwaitClocks(done func())                                  { done() }
+func (*benchShard) ReadClocks() *peerclock.Readings                          { return nil }
+func (*benchShard) Elapsed(*peerclock.Readings, time.Duration) time.Duration { return 0 }

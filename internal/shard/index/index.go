@@ -89,7 +89,7 @@ func (m *machine) Read(env shard.Replica) shard.Reader {
 
 // ReadBeside makes an index shard a shard.Standstill.
 func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
-	return query.NewStandstill(m.replicated.State, withoutLeaderLease{term}, undecided, m.options.forQueries())
+	return query.NewStandstill(m.replicated.State, term, undecided, m.options.forQueries())
 }
 
 // MarkIncomplete makes an index shard a shard.Derived.

@@ -153,19 +153,6 @@ func TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue(t *testing.T) {
 	s.signUp("ann", email).gets(api.Error_INDEX_NOT_READY)
 }
 
-// Only a cursor says when the page before was read.
-func TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt(t *testing.T) {
-	s := begin(t)
-	orders := s.ready(openOrders())
-	orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 2).token(), s.open("bob", 3).token()}}).shows("ann")
-	rest := orders.query(&api.QueryRequest{After: doc(`"id":"ann","merchant":1,"at":2`), Tokens: []string{s.open("bob", 1).token()}})
-	var missed error
-	if rest.code() != api.Error_NOT_CURRENT && !slices.Contains(rest.ids(), "bob") {
-		missed = errors.New("neither page has the row")
-	}
-	xfail.Known(t, "a walk without a cursor misses a row that moves between its pages", missed)
-}
-
 // To go by the child that has kept more would accept this token.
 func TestARestoreAcrossASplitRefusesTheTokenOfALostWrite(t *testing.T) {
 	s := begin(t)
@@ -201,19 +188,6 @@ func TestARestoredParentTakesNoWriteWhileItsFenceWaitsForATransaction(t *testing
 	restore()
 	s.Run(5 * time.Second)
 	s.submit(parent, &wire.Request{Op: &wire.Request_Write{Write: putOf(other, `"n":2`)}}).gets(api.Error_SHARD_GONE)
-}
-
-func TestAWalkHasARowOnceThoughItMovesAhead(t *testing.T) {
-	s := begin(t)
-	orders := s.ready(openOrders())
-	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 1).token(), s.open("bob", 2).token()}})
-	first.shows("ann")
-	rest := orders.query(&api.QueryRequest{Cursor: first.reply.GetQuery().Cursor, Tokens: []string{s.open("ann", 3).token()}})
-	var repeated error
-	if rest.code() != api.Error_NOT_CURRENT && slices.Equal(rest.ids(), []string{"bob", "ann"}) {
-		repeated = errors.New("both pages have the row")
-	}
-	xfail.Known(t, "a walk repeats a row that moves between its pages", repeated)
 }
 
 // A child gets one small pull through every two seconds, so even the parent's greatest slowdown leaves it behind.

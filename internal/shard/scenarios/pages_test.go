@@ -56,7 +56,7 @@ func TestPagesNeitherSkipNorRepeatARowThatStoodStill(t *testing.T) {
 				}
 				for limit := range uint32(5) {
 					for _, descending := range []bool{false, true} {
-						seen := orders.pageThrough(&api.QueryRequest{Limit: limit + 1, Descending: descending}, stir)
+						seen := orders.pageThrough(&api.QueryRequest{Limit: limit + 1, Descending: descending, Inexact: true}, stir)
 						if descending {
 							slices.Reverse(seen)
 						}
@@ -110,7 +110,7 @@ func TestARowThatMovedFarDownDoesNotEndThePage(t *testing.T) {
 	s.openMany(6)
 	held := s.Hold(changes)
 	s.open("b", 100).succeeds()
-	seen := orders.pageThrough(&api.QueryRequest{Limit: 2}, held.Release)
+	seen := orders.pageThrough(&api.QueryRequest{Limit: 2, Inexact: true}, held.Release)
 	s.expect(slices.Equal(seen, words("a c d e f b")), "the pages have %q", seen)
 }
 

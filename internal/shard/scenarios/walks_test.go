@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // walkAmid walks over twelve orders, two to a page, and has a session write between the pages. The value may be spread,
@@ -37,11 +36,14 @@ func walkAmid(t *testing.T, seed uint64, failovers bool, write func(s *scenario,
 		page := orders.query(q.CloneVT())
 		if page.code() == api.Error_NOT_CURRENT {
 			q.Tokens = nil
+			orders.query(q.CloneVT()).gets(api.Error_CURSOR_EXPIRED)
+			q.Inexact = true
 			orders.query(q).succeeds()
 			return len(seen), true
 		}
 		ids, q.Cursor = page.ids(), page.reply.GetQuery().Cursor
 		for _, id := range ids {
+			s.expect(!seen[id], "the walk has %s twice", id)
 			seen[id] = true
 		}
 	}
@@ -53,9 +55,9 @@ func moveAny(s *scenario, rng *rand.Rand, _ []string) *call {
 }
 
 func TestAWalkWithTokensHasEveryRowThatTheyMoveOrFails(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if met, refused := walkAmid(t, seed, false, moveAny); !refused && met != 12 {
+			if met, refused := walkAmid(t, seed, seed >= 60, moveAny); !refused && met != 12 {
 				t.Errorf("the walk has %d of 12 orders", met)
 			}
 		})
@@ -110,11 +112,7 @@ func TestAWalkWithATokenNoticesAMoveFromBeforeAFailover(t *testing.T) {
 	rest := &api.QueryRequest{Cursor: first.reply.GetQuery().Cursor, Tokens: []string{s.open("bob", 1).token()}}
 	s.Run(time.Second)
 	orders.shard().FailOver()
-	var missed error
-	if page := orders.query(rest); page.code() != api.Error_NOT_CURRENT {
-		missed = fmt.Errorf("the second page has %v", page.ids())
-	}
-	xfail.Known(t, "a walk misses a row whose move has been forgotten", missed)
+	orders.query(rest).gets(api.Error_NOT_CURRENT)
 }
 
 func TestAMoveThatABucketAwaitedForOnePageDoesNotFailTheNext(t *testing.T) {
@@ -126,7 +124,7 @@ func TestAMoveThatABucketAwaitedForOnePageDoesNotFailTheNext(t *testing.T) {
 		s.open(fmt.Sprint("order", i), 100+i).succeeds()
 	}
 	for i := range 8 {
-		id, late := fmt.Sprint("order", 11-i), s.Hold(func(step *shardtest.Step) bool { return sent(push)(step) || answered(fetch)(step) })
+		id, late := fmt.Sprint("order", 11-i), s.holdFeeds()
 		tokens := []string{s.open(id, 50-i).token()}
 		first := orders.query(&api.QueryRequest{Limit: 1, Tokens: tokens})
 		s.Run(20 * time.Millisecond)
@@ -134,4 +132,109 @@ func TestAMoveThatABucketAwaitedForOnePageDoesNotFailTheNext(t *testing.T) {
 		cursor := first.shows(id).reply.GetQuery().Cursor
 		orders.query(&api.QueryRequest{Cursor: cursor, Tokens: append(tokens, s.open(id, 50-i).token())}).succeeds()
 	}
+}
+
+// beginWalk returns the cursor after the first of three orders.
+func (x build) beginWalk() *api.QueryRequest {
+	tokens := []string{x.open("ann", 10).token(), x.open("bob", 20).token(), x.open("cat", 30).token()}
+	return &api.QueryRequest{Cursor: x.query(&api.QueryRequest{Limit: 1, Tokens: tokens}).shows("ann").reply.GetQuery().Cursor}
+}
+
+func (s *scenario) holdFeeds() *shardtest.Hold {
+	return s.Hold(func(step *shardtest.Step) bool { return sent(push)(step) || answered(fetch)(step) })
+}
+
+func TestOnlyAMoveAcrossItsCursorEndsAWalk(t *testing.T) {
+	for name, c := range map[string]struct {
+		id   string
+		to   int
+		want api.Error_Code
+	}{
+		"from behind it":  {"ann", 25, api.Error_CURSOR_EXPIRED},
+		"from ahead":      {"cat", 5, api.Error_CURSOR_EXPIRED},
+		"staying behind":  {"ann", 5, ok},
+		"staying ahead":   {"cat", 15, ok},
+		"a new row comes": {"dan", 5, ok},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			orders := s.ready(openOrders())
+			rest := orders.beginWalk()
+			orders.list(s.open(c.id, c.to).token()).succeeds()
+			orders.query(rest).gets(c.want)
+			s.Run(time.Second)
+			orders.shard().FailOver()
+			orders.query(rest).gets(c.want)
+		})
+	}
+}
+
+func TestAMoveThatOnlyACheckOnReadSeesEndsAWalk(t *testing.T) {
+	s, def := begin(t), openOrders()
+	def.CheckOnRead = true
+	orders := s.ready(def)
+	rest := orders.beginWalk()
+	s.holdFeeds()
+	s.open("cat", 5).succeeds()
+	orders.query(rest).gets(api.Error_CURSOR_EXPIRED)
+
+	s.open("cat", 30).succeeds()
+	s.open("ann", 40).succeeds() // Its entry stays behind the next cursor.
+	first := orders.query(&api.QueryRequest{Limit: 1}).shows("bob")
+	orders.query(&api.QueryRequest{Cursor: first.reply.GetQuery().Cursor}).gets(api.Error_CURSOR_EXPIRED)
+}
+
+func TestANewLeaderHasTheMovesThatACursorsPageShowed(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	orders.beginWalk()
+	s.Run(time.Second)
+	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 40).token()}})
+	cursor := first.shows("bob").reply.GetQuery().Cursor
+	s.holdFeeds()
+	orders.shard().FailOver()
+	rest := orders.query(&api.QueryRequest{Cursor: cursor})
+	s.Run(time.Second)
+	rest.shows("cat", "ann")
+}
+
+func TestAWalkOutlastsARebuildUnlessARowMayHaveMoved(t *testing.T) {
+	for name, c := range map[string]struct {
+		between func(build)
+		want    api.Error_Code
+	}{
+		"nothing":            {func(build) {}, ok},
+		"a split":            {func(x build) { x.split("cat").completes() }, ok},
+		"a move":             {func(x build) { x.open("cat", 5).succeeds() }, api.Error_CURSOR_EXPIRED},
+		"a move and a split": {func(x build) { x.open("cat", 5).succeeds().split("cat").completes() }, api.Error_CURSOR_EXPIRED},
+		"a transaction's move": {func(x build) {
+			x.transact("cat", 1, putOf("cat", `"merchant":1,"open":true,"at":5`), putOf("eve", `"n":1`)).succeeds()
+		}, api.Error_CURSOR_EXPIRED},
+		"a move after a drop": {func(x build) {
+			x.becomes(api.Index_DROPPING).Run(5 * time.Second)
+			x.open("cat", 5).succeeds()
+		}, api.Error_CURSOR_EXPIRED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			orders := begin(t).ready(openOrders())
+			rest := orders.beginWalk()
+			c.between(orders)
+			orders = orders.rebuild().finish()
+			orders.query(rest).gets(c.want)
+			orders.query(orders.beginWalk()).shows("bob", "cat")
+		})
+	}
+}
+
+func TestRowsThatNeverMoveLeaveNoRecordAndNoStamp(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	plain := orders.beginWalk().Cursor
+	s.closeOrder("bob").succeeds()
+	s.Run(time.Second)
+	s.expect(orders.shard().Stored('m') == 0, "the shard has recorded a move")
+	for at := range 2 {
+		orders.list(s.put("other", `"merchant":2,"open":true,"at":%d`, at).token()).succeeds()
+	}
+	s.expect(orders.beginWalk().Cursor == plain && len(plain) <= 20, "the cursor %s has a stamp, or another value's move gives it one", plain)
 }

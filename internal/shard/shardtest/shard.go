@@ -10,6 +10,7 @@ import (
 	"weak"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -487,3 +488,7 @@ func (t *term) ReadAside(read func(kv.Reader), done func()) {
 }
 
 func (*env) Causes() *cause.Counter { return nil }
+
+func (*term) AwaitClocks(done func())                                  { done() }
+func (*term) ReadClocks() *peerclock.Readings                          { return nil }
+func (*term) Elapsed(*peerclock.Readings, time.Duration) time.Duration { return 0 }

@@ -10,10 +10,10 @@
 //
 // Four kinds of copy need more than that:
 //
-//	twin.go       one on a file system without birth times or lasting inodes
-//	watermark.go  one of the last seconds, which the node could not see being made
-//	left.go       the original that a move has left behind, which tenure.go names if it has run since
-//	runs.go       one from while an older program ran
+//	twin.go            one on a file system without birth times or lasting inodes
+//	raftlog.Rewritten  one of the last seconds, which the node could not see being made
+//	left.go            the original that a move has left behind, which tenure.go names if it has run since
+//	runs.go            one from while an older program ran
 //
 // The file lies in the Raft log's directory, because it is the log that must not go back, and the log may have a volume
 // of its own. Programs that know nothing of birthmarks ignore it. model/copies.pml checks how a node uses it.

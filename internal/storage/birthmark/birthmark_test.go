@@ -2,13 +2,11 @@ package birthmark
 
 import (
 	"errors"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/sys/needs"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func must(t *testing.T, err error) {
@@ -102,35 +100,6 @@ func TestACopyIsNoticedWithoutBirthTimesOrInodes(t *testing.T) {
 	upgraded.Prove()
 	must(t, upgraded.Renew())
 	blindly(dir, Own)
-}
-
-func TestEveryWayToRewriteASegmentTakesItsWatermark(t *testing.T) {
-	text := []byte("frames")
-	for name, rewrite := range map[string]func(path string) error{
-		"cp":              func(path string) error { return os.WriteFile(path, text, 0o600) },
-		"rsync or tar":    func(path string) error { return errors.Join(os.Remove(path), os.WriteFile(path, text, 0o600)) },
-		"rsync --inplace": func(path string) error { return os.Truncate(path, int64(len(text))) },
-	} {
-		dir := t.TempDir()
-		expect := func(want bool) {
-			t.Helper()
-			if got, err := Rewritten(dir); got != want || err != nil {
-				t.Fatalf("%s: rewritten is %v, with error %v", name, got, err)
-			}
-		}
-		segment := filepath.Join(dir, "0000000001.log")
-		must(t, os.WriteFile(segment, text, 0o600))
-		err := Watermark(segment)
-		if errors.Is(err, errors.ErrUnsupported) || inMemory(dir) {
-			needs.Met(t, "a file system with watermarks", errors.ErrUnsupported)
-		}
-		must(t, errors.Join(err, os.Chown(segment, os.Getuid(), os.Getgid())))
-		expect(false)
-		must(t, rewrite(segment))
-		expect(true)
-		must(t, ForgetWatermarks(dir))
-		expect(false)
-	}
 }
 
 // A file system may give every other birthmark the same inode.

@@ -47,6 +47,20 @@ func identify(path string) (identity, error) {
 	return id, nil
 }
 
+// DatesChanges reports whether a directory's file system is known to take change times from this machine's clock.
+func DatesChanges(dir string) bool {
+	var volume unix.Statfs_t
+	if unix.Statfs(dir, &volume) != nil {
+		return false
+	}
+	switch uint32(volume.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, zfsMagic, unix.F2FS_SUPER_MAGIC,
+		unix.BCACHEFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.RAMFS_MAGIC:
+		return true
+	}
+	return false
+}
+
 // unlessUnsupported drops the error of a call that the kernel or the file system lacks, or that a container forbids.
 func unlessUnsupported(err error) error {
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.EOVERFLOW) {

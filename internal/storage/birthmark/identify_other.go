@@ -15,3 +15,6 @@ func identify(path string) (identity, error) {
 	}
 	return identity{Inode: info.Sys().(*syscall.Stat_t).Ino}, nil
 }
+
+// DatesChanges reports whether a directory's file system is known to take change times from this machine's clock.
+func DatesChanges(string) bool { return false }

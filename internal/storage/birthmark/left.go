@@ -50,6 +50,12 @@ func (kind MachineNotes) Has(name string) bool {
 	return kind.dir() != "" && err == nil
 }
 
+// Named returns the names that are kept and have a prefix.
+func (kind MachineNotes) Named(prefix string) []string {
+	names, _ := named(kind.dir(), prefix) // A machine may keep no notes.
+	return names
+}
+
 // dir returns where the machine keeps them, or "".
 func (kind MachineNotes) dir() string {
 	state := os.Getenv("XDG_STATE_HOME")

@@ -86,7 +86,7 @@ func makeTwinIn(dir string, volume uint64) (identity, error) {
 	if err := errors.Join(syncPath(path), syncPath(dir)); err != nil {
 		return id, err
 	}
-	changed, err := changeTime(path)
+	changed, err := ChangeTime(path)
 	switch {
 	case err != nil:
 		return id, err
@@ -100,7 +100,7 @@ func makeTwinIn(dir string, volume uint64) (identity, error) {
 }
 
 func twinFits(dir string, id identity) (bool, error) {
-	changed, err := changeTime(filepath.Join(twinDir(dir, id.Volume), twinName(id)))
+	changed, err := ChangeTime(filepath.Join(twinDir(dir, id.Volume), twinName(id)))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && id.Volume == farVolume {
 		return false, nil
 	}
@@ -137,7 +137,8 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func changeTime(path string) (time.Time, error) {
+// ChangeTime returns when a file's bytes or attributes were last changed. No program can set that.
+func ChangeTime(path string) (time.Time, error) {
 	var found unix.Stat_t
 	if err := unix.Stat(path, &found); err != nil {
 		return time.Time{}, &fs.PathError{Op: "stat", Path: path, Err: err}

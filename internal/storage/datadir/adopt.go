@@ -52,5 +52,5 @@ func declare(dir string, origin birthmark.Origin) (name string, err error) {
 			return "", err
 		}
 	}
-	return f.Name, birthmark.ForgetWatermarks(f.LogDir())
+	return f.Name, birthmark.ForgetSegment(f.LogDir())
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -25,8 +27,19 @@ func IsCopy(dir string) bool {
 		}
 	}
 	mark, _ := birthmark.Open(f.LogDir(), f.needsBirthmark())
-	rewritten, _ := birthmark.Rewritten(f.LogDir())
+	rewritten, _ := f.LogIsRewritten(vfs.Default)
 	return rewritten || mark != nil && mark.Origin() != birthmark.Own
+}
+
+// LogIsRewritten reports whether another program has changed the log's files since the node crashed, and nobody has
+// adopted them since. A snapshot from just before the crash has a birthmark that still fits, so only this shows that
+// its files were put back. It must be asked before the log is opened.
+func (f *Dir) LogIsRewritten(files vfs.FS) (bool, error) {
+	rewritten, err := raftlog.Rewritten(raftlog.Config{FS: files, Dir: f.LogDir(), Owner: uint32(f.Store)}, birthmark.ChangeTime)
+	if !rewritten {
+		return false, err
+	}
+	return birthmark.NotesSegment(f.LogDir())
 }
 
 // OpenBirthmark judges whether the store is a copy, and durably gives it a birthmark if it has none, unless it is unproven.

@@ -12,6 +12,7 @@
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
 //	replaced-*/     stores that have been set aside, which only an operator deletes (aside.go)
 //	INIT            permission to begin a cluster (permission.go)
+//	LOSS            the name of a loss that an operator has yet to accept (loss.go)
 //
 // Joining writes the view, then makes the log and the data, and only then names
 // the cluster in the identity. So a crash leaves either a blank directory, of which

@@ -10,6 +10,8 @@ import (
 
 // syncInherited makes a store durable as it is found. Its files may have just been copied, or been left by a process
 // that was killed before it synced them. A power cut would then take away what later writes are built on.
+// A second sync does not mend one that failed. So the log and the engine write their last records again, and any
+// other file comes into use only after its sync has succeeded.
 func syncInherited(files vfs.FS, dir string) error {
 	for _, part := range partsOf(dir) {
 		if err := syncTree(files, filepath.Join(dir, part)); err != nil {

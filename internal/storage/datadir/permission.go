@@ -6,11 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
-// initFile holds a Permission.
+// initFile holds a Permission, and then a line for each cluster that the new one may replace.
 const initFile = "INIT"
 
 // Permission is an operator's leave to begin one cluster. Seeing any cluster uses it up.
@@ -29,15 +31,20 @@ func Joined(dir string) bool {
 	return f.has(viewFile) || f.has(viewFile+copySuffix) || f.has(logDir) || f.has(dataDir)
 }
 
-// Init durably permits the node of a data directory to begin a cluster. The node may be running.
-func Init(dir string, p Permission) error {
+// Init durably permits the node of a data directory to begin a cluster, also in the place of some former ones.
+// The node may be running.
+func Init(dir string, p Permission, replaces ...uint64) error {
 	if Joined(dir) {
 		return fmt.Errorf("%s already belongs to a cluster, and is left as it is", dir)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, initFile), []byte(p), 0o600); err != nil {
+	lines := []string{string(p)}
+	for _, cluster := range replaces {
+		lines = append(lines, api.ClusterName(cluster))
+	}
+	if err := os.WriteFile(filepath.Join(dir, initFile), []byte(strings.Join(lines, "\n")), 0o644); err != nil { // Root may write it for the node's user.
 		return err
 	}
 	return durable.SyncDir(dir)
@@ -52,6 +59,17 @@ func (f *Dir) Permission() Permission {
 		return BeginAtOnce
 	}
 	return Begin
+}
+
+// Replaces returns the former clusters that Init was given.
+func (f *Dir) Replaces() (clusters []uint64) {
+	text, _ := os.ReadFile(f.path(initFile)) // A permission that cannot be read replaces none.
+	for line := range strings.SplitSeq(string(text), "\n") {
+		if cluster, err := ParseCluster(line); err == nil {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return clusters
 }
 
 // UseUpInit durably takes the permission away.

@@ -9,8 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func summarize(t testing.TB, l *Log) {
@@ -438,20 +436,4 @@ func TestTwoLogsMendEachOtherHoweverTheirHolesAlternate(t *testing.T) {
 			t.Errorf("logs that have lost %v and %v stay damaged", lost[0], lost[1])
 		}
 	}
-}
-
-// Entry 6 has been synced, and so may have been confirmed. Without log.end it looks like one that a power cut has torn.
-func TestDamageToTheLastFrameAndToTheEndFileIsReported(t *testing.T) {
-	cfg := config(vfs.NewMem())
-	l := fill(t, mustOpen(t, cfg), 5)
-	appendEntry(l, make([]byte, 1000))
-	summarize(t, l)
-	flipByte(t, l.store, l.slot(6).at+100)
-	writeFile(t, cfg.FS, "node/log.end", make([]byte, len(readFile(t, cfg.FS, "node/log.end"))))
-
-	var unnoticed error
-	if l = reopenLog(t, cfg); l.LastIndex() == 5 && len(l.store.Damage()) == 0 {
-		unnoticed = errors.New("the last entry is gone, and no damage is reported")
-	}
-	xfail.Known(t, "damage to a log's end together with log.end leaves no trace", unnoticed)
 }

@@ -25,8 +25,8 @@
 // # Damage
 //
 // A bad frame is a torn write if it is the last one, and is cut off. It is damage if the log
-// was recorded to go further (end.go), or if the owner knows so (NoteLostEnd). Every frame is
-// recorded before it is confirmed, so a torn one never was.
+// was recorded to go further (end.go), or if the owner says that it may have (NoteLostEnd), as it
+// must if that record is lost. Every frame is recorded before it is confirmed, so a torn one never was.
 //
 // If another frame or segment follows a bad frame, it was once durable. That is a
 // gap, as is a missing segment, and Open goes on after it. Nothing in a gap says
@@ -41,5 +41,5 @@
 // When Excess names a segment, the owner makes its state machines durable, has
 // every Log Evacuate, waits until that is synced, and calls DropThrough.
 //
-// The package starts no goroutine and reads no clock.
+// The package starts no goroutine and has no clock of its own.
 package raftlog

@@ -20,6 +20,9 @@ func (s *Store) recover(mustExist bool) error {
 	}
 	if len(numbers) == 0 {
 		if first == 1 && !mustExist {
+			if err := s.end.clear(); err != nil {
+				return err
+			}
 			return s.goOnIn(first, 0)
 		}
 		// Leaving a number out lets a later start see the loss too.
@@ -39,7 +42,10 @@ func (s *Store) recover(mustExist bool) error {
 		}
 	}
 	s.found = at(r.number, r.end)
-	r.lostEnd = extent{s.found, s.syncer.active.size}.shortOf(recorded)
+	doubt := recorded.leavesDoubt(s.found)
+	// After a damaged segment the log goes on in a new one at once, which would hide the doubt from the next start.
+	r.lostEnd = extent{s.found, s.syncer.active.size}.shortOf(recorded.extent) || doubt && s.mu.damagedThrough == r.number
+	s.endInDoubt = doubt && !r.lostEnd
 	if r.lostEnd {
 		r.gap(lostEnd)
 	}

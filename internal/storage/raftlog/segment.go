@@ -34,16 +34,20 @@ type segment struct {
 }
 
 // write makes a frame durable, and returns its buffer for reuse.
-func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) {
+func (g *segment) write(frame []byte, offset, segmentBytes int, d dater) ([]byte, error) {
 	g.sealFrame(frame)
+	size := len(frame)
+	frame = append(frame, zeros[:deadlineBytes]...)
 	// Filling the last page spares the kernel from reading its stale bytes in.
 	frame = append(frame, zeros[:-(offset+len(frame))&(pageBytes-1)]...)
-	_, err := g.file.WriteAt(frame, int64(offset))
-	if end := offset + len(frame); end > g.size && err == nil {
+	// The padding comes first, since nothing may be written after the frame's deadline.
+	if end := offset + len(frame); end > g.size {
 		g.size = end
-		err = g.padTo(min(end+min(end, maxPadding), segmentBytes))
+		if err := g.padTo(min(end+min(end, maxPadding), segmentBytes)); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
+	if err := d.writeDated(g.file, frame, offset, size); err != nil {
 		return nil, err
 	}
 	return frame, g.file.SyncData()

@@ -49,6 +49,12 @@ type Config struct {
 	MustExist bool
 	// Shorten, unless nil, says when the disk is so short of space that only a few segments should be kept.
 	Shorten func() bool
+	// OneEndSlot, unless nil, says when the end file is to be as before data format 6: it has one slot, and says
+	// nothing if that is missing or damaged.
+	OneEndSlot func() bool
+	// Now, unless nil, reads the clock by which the file system dates changes, for Rewritten. While it returns the
+	// zero time, writes get no deadlines.
+	Now func() time.Time
 }
 
 // Stats counts what a Store has done since it was opened.
@@ -67,6 +73,7 @@ type Store struct {
 	damage       []error  // what Open found
 	outlived     bool     // see GapsOutlived
 	found        position // where Open found the log to end
+	endInDoubt   bool
 	end          endFile
 	ahead        ahead
 
@@ -117,6 +124,13 @@ func Open(cfg Config) (*Store, error) {
 		shorten:     cfg.Shorten,
 	}
 	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/UsualSegments), maxSegmentBytes))
+	s.end = endFile{dater: dater{cfg.Owner, cfg.Now}, oneSlot: cfg.OneEndSlot}
+	if cfg.Now == nil {
+		s.end.now = noTime
+	}
+	if cfg.OneEndSlot == nil {
+		s.end.oneSlot = func() bool { return false }
+	}
 	s.ahead.due = make(chan struct{}, 1)
 	s.mu.needs = map[*Log]uint32{}
 	if err := s.recover(cfg.MustExist); err != nil {
@@ -261,8 +275,14 @@ func (s *Store) write(f *frame) (err error) {
 			return err
 		}
 	}
+	// This is so for the first frame of a segment, and of a process, which may have found a slot that was never synced.
+	if s.end.recorded.durable != f.start {
+		if err := s.end.amend(extent{f.start, s.syncer.active.size}); err != nil {
+			return err
+		}
+	}
 	size := len(f.bytes)
-	f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes)
+	f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes, s.end.dater)
 	if err != nil {
 		return err
 	}

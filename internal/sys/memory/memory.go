@@ -44,6 +44,7 @@ func DefaultMemory() int64 {
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		total = min(total, limit)
 	}
+	total = min(total, throttledAbove(os.DirFS("/")))
 	return max(int64(total/2), MinMemory)
 }
 

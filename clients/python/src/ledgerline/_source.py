@@ -58,8 +58,13 @@ class SourceCalls:
         full: bool = False,
         project: Sequence[str] | None = None,
         count: bool = False,
+        inexact: bool = False,
     ) -> Steps[Page]:
-        """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)]."""
+        """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)].
+
+        If a row has moved across the cursor, it raises CursorExpired, or NotCurrent if there are tokens. For a list
+        whose order keeps changing, inexact goes on instead, and may miss or repeat that row.
+        """
         own = self._session._token_for(self._path) if self._session else ""
         reply = yield from self._client._read(
             "POST",
@@ -76,6 +81,7 @@ class SourceCalls:
             full=full,
             project=project,
             count=count,
+            inexact=inexact or None,  # An older node refuses the name.
         )
         return page_of(reply)
 
@@ -90,8 +96,13 @@ class SourceCalls:
         full: bool = False,
         project: Sequence[str] | None = None,
         count: bool = False,
+        inexact: bool = False,
     ) -> Steps[Page]:
-        """Returns one page of all the rows, or of one of so many segments, which can be read side by side."""
+        """Returns one page of all the rows, or of one of so many segments, which can be read side by side.
+
+        The scan of an index reads its table. With inexact it reads the index, which is quicker if that is sparse, but
+        may miss or repeat a row whose indexed fields change.
+        """
         reply = yield from self._client._read(
             "POST",
             self._path + "/scan",
@@ -103,6 +114,7 @@ class SourceCalls:
             full=full,
             project=project,
             count=count,
+            inexact=inexact or None,
         )
         return page_of(reply)
 

@@ -36,6 +36,8 @@ type clock struct {
 	// former is what origin was before the last leap, or zero.
 	former  time.Time
 	dispute time.Duration
+	// ceiling is the origin of the clustertime.Ceiling, or zero. It outlasts a leap, since it is what shows a jump to the next leader.
+	ceiling time.Time
 	// settled says that it comes from the catalog or from most clocks. Otherwise the agent asks on, and tells it to nobody.
 	settled bool
 	round   *clockRound
@@ -59,7 +61,7 @@ type clockRound struct {
 func (a *agent) readOwnClocks() clustertime.Instant {
 	at, last := clustertime.At(a.env), a.clock.last
 	if at.LeaptSince(last) {
-		a.clock = clock{dispute: a.clock.dispute, former: cmp.Or(a.clock.origin, a.clock.former)}
+		a.clock = clock{dispute: a.clock.dispute, former: cmp.Or(a.clock.origin, a.clock.former), ceiling: a.clock.ceiling}
 	}
 	if at.SetSince(last) {
 		a.clock.round, a.clock.steadyFrom = nil, at.Now+beatTimeout
@@ -93,6 +95,9 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 	a.clock = clock{
 		last: at, steadyFrom: a.clock.steadyFrom, settled: true,
 		origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond,
+	}
+	if a.env.View().Format >= version.Format6 {
+		a.clock.ceiling = time.UnixMilli(told + clustertime.UsualHeadroomMs + reply.CeilingOffsetMs).Add(-at.Now)
 	}
 	a.publishTime(at, agreed)
 }

@@ -1,9 +1,12 @@
 package ingest
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -29,8 +32,9 @@ type proven struct {
 
 var nothingProven = proven{freshness.Never, freshness.Never}
 
-func (p *proven) leased(now freshness.Instant) bool {
-	return p.granted.Age(now) < freshness.Lag(wire.SourceLeaseTime)
+// leased goes by the fastest clock, of this node's and of those that its last barrier has heard.
+func (in *Ingester) leased(p *proven, now freshness.Instant) bool {
+	return p.granted.Age(now) < freshness.Lag(wire.SourceLeaseTime) && in.term.Elapsed(p.granted.Peers, now.Monotonic) < wire.SourceLeaseTime
 }
 
 // limitTo leaves what holds for another source too.
@@ -112,7 +116,7 @@ type leases struct {
 
 func (in *Ingester) leasesNow() leases {
 	now := freshness.Now(in.term)
-	return leases{now: now, all: in.provenForAll().leased(now)}
+	return leases{now: now, all: in.leased(in.provenForAll(), now)}
 }
 
 // Trusts is for a single entry, which was read just now.
@@ -124,5 +128,42 @@ func (in *Ingester) trusts(e state.Entry, l leases) bool {
 	if in.marks.In(e.RecordKey()) != nil {
 		return false
 	}
-	return l.all || in.sources[in.state.SourceOf(e.RecordKey())].proof().leased(l.now)
+	return l.all || in.leased(in.sources[in.state.SourceOf(e.RecordKey())].proof(), l.now)
+}
+
+// NoteBasis adds to a Basis the lag and the leases of a reading that is about to be taken.
+func (in *Ingester) NoteBasis(b *shard.Basis) {
+	l, overall := in.leasesNow(), in.provenForAll()
+	b.ReadAt, b.Current = cmp.Or(b.ReadAt, l.now.Monotonic), peerclock.Earliest(b.Current, overall.current.Peers)
+	if l.all {
+		b.Granted = peerclock.Earliest(b.Granted, overall.granted.Peers)
+		return
+	}
+	if !in.usesLeases() {
+		return
+	}
+	note := func(p *proven) {
+		if earliest := peerclock.Earliest(b.Granted, p.granted.Peers); earliest != b.Granted && in.leased(p, l.now) {
+			b.Granted = earliest
+		}
+	}
+	for s := range in.active() {
+		note(&s.proven)
+	}
+	for _, sp := range in.spans {
+		if sp.quiet > 0 {
+			note(&sp.proven)
+		}
+	}
+}
+
+// WasLeased reports whether the leases of a Basis held when it was first read. A barrier must have passed since.
+// A later reading needs no more: a row that has left since then still matched during its query.
+func (in *Ingester) WasLeased(b shard.Basis) bool {
+	return in.term.Elapsed(b.Granted, b.ReadAt) < wire.SourceLeaseTime
+}
+
+// LagOf returns the lag that other nodes' clocks give a Basis. A barrier must have passed since its query arrived.
+func (in *Ingester) LagOf(b shard.Basis) freshness.Lag {
+	return freshness.Lag(in.term.Elapsed(b.Current, b.ReadAt))
 }

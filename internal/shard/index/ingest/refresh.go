@@ -123,13 +123,18 @@ func (in *Ingester) tickRefreshes(now time.Duration) {
 		past := time.Duration((uint64(in.term.Wall().UnixNano()) + uint64(phase)) % uint64(refreshInterval))
 		sp.refreshAt = now + refreshInterval - past
 		if !sp.refreshing {
-			in.refreshSpan(sp)
+			sp.refreshing = true
+			in.term.AwaitClocks(func() { in.refreshSpan(sp) })
 		}
 	}
 }
 
 func (in *Ingester) refreshSpan(sp *span) {
-	all, now, large := &wire.Refreshes{}, freshness.Now(in.term), !sp.direct && in.large()
+	sp.refreshing = false
+	if sp.replaced {
+		return
+	}
+	all, now, large := &wire.Refreshes{}, freshness.Start(in.term), !sp.direct && in.large()
 	mayBeQuiet := large && in.mayBeQuiet(now)
 	if mayBeQuiet {
 		in.stirInTurn(sp)

@@ -38,7 +38,7 @@ func (in *Ingester) Successor(e state.Entry) (_ state.Entry, known bool) {
 		for _, change := range b.feed.Mutations {
 			if change.Attempt.EqualVT(mark.Attempt) && bytes.Equal(change.Key, e.Key) && !change.MarkStands {
 				e.Fields, e.Version = change.Fields, change.Version
-				return e, len(e.Fields) > 0 && change.RecordVersion == 0 && s.proof().leased(freshness.Now(in.term))
+				return e, len(e.Fields) > 0 && change.RecordVersion == 0 && in.leased(s.proof(), freshness.Now(in.term))
 			}
 		}
 	}
@@ -55,6 +55,21 @@ func (in *Ingester) Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry
 // Width returns over how many buckets a value is spread, as far as the visible changes go.
 func (in *Ingester) Width(value []byte) int {
 	return max(in.state.Width(value), in.recalled[string(value)])
+}
+
+// UnloggedMoves returns the moves within a value that scans reflect and the state lacks, in the order in which it will get them.
+func (in *Ingester) UnloggedMoves(value []byte) (moves []*wire.Move) {
+	if in.queue.moving == 0 {
+		return nil
+	}
+	for _, b := range in.queue.batches[:in.queue.admitted] {
+		for within, move := range state.MovesIn(b.feed.Mutations) {
+			if bytes.Equal(within, value) {
+				moves = append(moves, move)
+			}
+		}
+	}
+	return moves
 }
 
 // Prefetch returns the engine's reads for a query's first page, or nil.

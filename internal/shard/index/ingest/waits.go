@@ -67,6 +67,7 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 		}
 		return
 	}
+	req.Timeline.Await(shard.AwaitsIndex, in.term)
 	in.patient, in.impatientUntil = false, in.queue.tickedAt+impatientFor
 	if i := slices.IndexFunc(positions, in.unaccounted); i >= 0 {
 		in.account(req, positions[i], in.term.Now(), func() { in.Await(req, positions, done) })

@@ -70,12 +70,14 @@ func (s *Server) lookUpNow(req *shard.Request, p plan) {
 // lookUpSuccessor answers from a change that has yet to be logged here, and reports whether it could.
 // Otherwise every login of an account that is often written would go to its base shard.
 func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) bool {
+	var basis shard.Basis
+	s.entries.NoteBasis(&basis)
 	next, known := s.entries.Successor(h.Entry)
 	if !known || h.Claim || s.state.Unconfirmed(s.env) {
 		return false
 	}
 	s.term.Barrier(req, func() {
-		if s.state.Refusal(s.env.View()) != nil || s.state.Unconfirmed(s.env) {
+		if s.state.Refusal(s.env.View()) != nil || s.state.Unconfirmed(s.env) || !s.entries.WasLeased(basis) {
 			s.lookUpAfterBarrier(req, p)
 			return
 		}

@@ -23,6 +23,8 @@ type plan struct {
 	pageBytes, roundBytes int
 	// salt is 0 unless this is one bucket's part of a total.
 	salt uint64
+	// movesPassed is how many of the value's moves in this bucket came before the cursor's page.
+	movesPassed uint64
 }
 
 func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ plan, refusal *api.Error) {
@@ -42,7 +44,7 @@ func withTokens(s *state.State, catalog *topology.View, checked *schema.Plan, to
 	}
 	return plan{
 		Plan: checked, positions: demand.Positions, laterTable: demand.LaterTable,
-		pageBytes: checked.MaxBytes, roundBytes: MaxPageBytes,
+		pageBytes: checked.MaxBytes, roundBytes: MaxPageBytes, movesPassed: checked.MovesPassed(0),
 	}, nil
 }
 

@@ -13,7 +13,7 @@
 //	total.go     counting a range of any length
 //	whole.go     this shard's part in a scan of the whole index
 //	departures.go  the rows that have just left for other values
-//	crossings.go  the rows that have moved behind a walk's cursor
+//	walk.go      noticing the rows that move across a walk's cursor
 //	large.go     reading pages of large records one at a time, with rests
 //	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
@@ -45,14 +45,20 @@ const relocatePause = 2 * time.Millisecond
 // Entries is an index shard's content, as its leader can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
 type Entries interface {
-	// Await calls read once Scan reflects some positions of the sources' logs, and Confirm calls reply once what was read
-	// may be sent. Between them they see to a barrier. If they cannot, they let the request fail.
+	// Await calls read once Scan reflects some positions of the sources' logs, and Confirm sends a page once
+	// that is safe. Between them they see to a barrier. If they cannot, they let the request fail.
 	Await(req *shard.Request, positions []token.Position, read func())
-	Confirm(req *shard.Request, reply func())
+	Confirm(req *shard.Request, reply *wire.Reply)
+	// NoteBasis must be called with whatever is read before its barrier. After that, WasLeased reports whether it was rightly trusted.
+	NoteBasis(*shard.Basis)
+	WasLeased(shard.Basis) bool
 	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
 	// Hidden returns the entries in [lo, hi) whose coming or going no page may show without a check of their records.
 	Hidden(lo, hi []byte) []state.Entry
+	// UnloggedMoves returns the moves within a value that Scan reflects and the state lacks. Flush calls done once it has them.
+	UnloggedMoves(value []byte) []*wire.Move
+	Flush(req *shard.Request, done func())
 	// Trusts reports whether an entry that was just read is known to match its record now.
 	Trusts(state.Entry) bool
 	// Successor returns a later form of an entry that is not trusted, if that is known to match its record now.
@@ -102,10 +108,9 @@ type Server struct {
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
 	// totals holds the scans that are counting. See NoteVisible.
-	totals      []*scan
-	departures  departures
-	reorderings reorderings
-	spareRows   []state.Entry // see recycle
+	totals     []*scan
+	departures departures
+	spareRows  []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
 }
@@ -115,7 +120,6 @@ func NewLeader(s *state.State, term shard.Term, entries Entries, hotspots Hotspo
 	return &Server{
 		state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options,
 		windows: windows{}, large: map[uint64]*largeScans{}, departures: departures{since: term.Now()},
-		reorderings: newReorderings(s, term),
 	}
 }
 
@@ -173,8 +177,7 @@ func (s *Server) Tick() {
 	}
 	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
 	s.dropEndedTotals()
-	if len(s.departures.all)+len(s.reorderings.all) > 0 {
-		s.reorderings.trim(s.env.Now())
+	if len(s.departures.all) > 0 {
 		s.departures.trim(s.env.Now())
 	}
 }
@@ -252,45 +255,49 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.entries.Await(req, p.positions, func() {
-		width, readAt, crossed := s.entries.Width(p.Value), s.env.Now(), s.lastCrossing(p)
+		width := s.entries.Width(p.Value)
 		s.scatterGather(req, q, p, width, func(whole page) {
 			if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
 				s.servePage(req, q, p)
 				return
 			}
-			if whole.crossed || !s.precedesCursor(crossed, p) {
-				s.refuseCrossed(req, whole)
-				return
-			}
-			if width > 1 { // Any earlier, and another bucket may still have been awaiting this page's tokens.
-				readAt = s.env.Now()
-			}
-			if whole.reordered || s.reorderings.any {
-				whole.stamp = schema.Stamp{Clock: s.reorderings.clock, At: readAt, Tokens: digestOf(p.positions)}
-			}
-			answer := s.answerOf(whole, p.Plan)
-			answer.Relays = s.hotspots.Relays(p.Value)
-			s.recycle(whole)
-			s.entries.Confirm(req, func() { req.Reply(&answer.reply) })
+			s.answerPage(req, p, whole)
 		})
 	})
+}
+
+func (s *Server) answerPage(req *shard.Request, p plan, whole page) {
+	var followsOn bool
+	whole.stamp, followsOn = s.stampOf(whole, p)
+	if !followsOn {
+		refusal := schema.CursorCrossed(s.state.Index.Name, len(p.positions) > 0)
+		if refusal.Code == api.Error_NOT_CURRENT {
+			refusal.LagMs = whole.lag.Milliseconds()
+		}
+		req.Fail(refusal)
+		return
+	}
+	answer := s.answerOf(whole, p.Plan)
+	answer.Relays = s.hotspots.Relays(p.Value)
+	s.recycle(whole)
+	reply := &answer.reply
+	if answer.Cursor == "" && answer.PreviousCursor == "" {
+		s.entries.Confirm(req, reply)
+	} else {
+		s.confirmCursor(req, p, reply)
+	}
 }
 
 // serveBucket answers with this shard's part of a spread value's page.
 func (s *Server) serveBucket(req *shard.Request, p plan) {
 	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), p.pageBytes)
 	p.roundBytes, p.salt = max(p.pageBytes, sharedRoundBytes), req.GetBucket().Salt
-	arrived := s.env.Now()
+	p.movesPassed = req.GetBucket().MovesPassed
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
-			bucket := part.asBucket()
-			bucket.Reordered = s.reorderings.any
-			if crossed := s.lastCrossing(p); crossed != never {
-				bucket.CrossedUs = new(uint64(max(arrived-crossed, 0).Microseconds()))
-			}
-			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: bucket}}
+			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}
 			s.recycle(part)
-			s.entries.Confirm(req, func() { req.Reply(reply) })
+			s.confirmCursor(req, p, reply)
 		})
 	})
 }

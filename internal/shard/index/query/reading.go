@@ -38,6 +38,7 @@ func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
 		return false
 	}
 	sc.lag = max(sc.lag, s.entries.Lag())
+	s.entries.NoteBasis(&sc.req.Basis)
 	// An entry's included fields may trail its record, so they satisfy no filter.
 	needsRecord := sc.plan.Whole || sc.plan.Filtered()
 	var last []byte

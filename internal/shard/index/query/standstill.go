@@ -87,24 +87,29 @@ func (v *storedEntries) Await(req *shard.Request, positions []token.Position, re
 }
 
 // Confirm refuses a page if the shard has gone on meanwhile, since nobody has told a total what moved (see NoteVisible).
-func (v *storedEntries) Confirm(req *shard.Request, reply func()) {
+func (v *storedEntries) Confirm(req *shard.Request, reply *wire.Reply) {
 	if v.Changes() != v.changes {
 		req.Fail(cannotDecide(v.ID))
 		return
 	}
-	v.term.Barrier(req, reply)
+	v.term.Barrier(req, func() { req.Reply(reply) })
 }
 
 func (v *storedEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
 	v.State.Scan(lo, hi, p.Descending, func(e state.Entry) bool { return visit(e, false) })
 }
 
-func (*storedEntries) Trusts(state.Entry) bool { return false }
-func (*storedEntries) Lag() freshness.Lag      { return freshness.Unknown }
-func (*storedEntries) LacksLeases() bool       { return false }
-func (*storedEntries) Expensive() bool         { return false }
+func (*storedEntries) NoteBasis(*shard.Basis)     {}
+func (*storedEntries) WasLeased(shard.Basis) bool { return false }
+func (*storedEntries) Trusts(state.Entry) bool    { return false }
+func (*storedEntries) Lag() freshness.Lag         { return freshness.Unknown }
+func (*storedEntries) LacksLeases() bool          { return false }
+func (*storedEntries) Expensive() bool            { return false }
 
 func (*storedEntries) Successor(e state.Entry) (state.Entry, bool) { return e, false }
 
 // Hidden has nothing to add to a page that checks every row and reports no lag.
 func (*storedEntries) Hidden(_, _ []byte) []state.Entry { return nil }
+
+func (*storedEntries) UnloggedMoves([]byte) []*wire.Move   { return nil }
+func (*storedEntries) Flush(_ *shard.Request, done func()) { done() }

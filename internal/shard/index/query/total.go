@@ -58,10 +58,10 @@ func (sc *scan) countOn() {
 	switch {
 	case len(sc.pending) == 0 && sc.readTo == nil:
 		sc.total = nil
-		sc.done(page{count: t.count, digests: t.digests, lag: sc.lag})
+		sc.deliver(page{count: t.count, digests: t.digests, lag: sc.lag})
 	case env.Now() > (sc.halfTime+sc.req.Deadline)/2 || sc.req.Abandoned() || len(t.digests)*digestBytes > sc.plan.pageBytes:
 		sc.total = nil
-		sc.done(page{stoppedEarly: true, lag: sc.lag})
+		sc.deliver(page{stoppedEarly: true, lag: sc.lag})
 	case len(sc.pending) > 0:
 		sc.round()
 	default:
@@ -71,10 +71,7 @@ func (sc *scan) countOn() {
 
 // NoteVisible must be called as the Entries begin to reflect some mutations.
 func (s *Server) NoteVisible(mutations []*wire.Mutation) {
-	for i, change := range mutations {
-		if change.Reorders {
-			s.noteReordering(change, mutations[i+1:])
-		}
+	for _, change := range mutations {
 		if change.Moves {
 			s.departures.note(change, s.env.Now())
 		}

@@ -39,7 +39,7 @@ func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
 			rows := &s.answerOf(pg, p.Plan).QueryReply
 			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: p.AsScan(rows, keys, pg.end)}}
 			s.recycle(pg)
-			s.entries.Confirm(req, func() { req.Reply(reply) })
+			s.entries.Confirm(req, reply)
 		})
 	})
 }

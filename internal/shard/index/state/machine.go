@@ -20,6 +20,7 @@ const (
 	tablePrefix     = 'd'        // → api.Table
 	eraPrefix       = 'b'        // + source + the LSN before the era → wire.ShardEra
 	entryPrefix     = kv.ByValue // + entry key → see Entry
+	movePrefix      = 'm'        // + what package moves adds
 	tombstonePrefix = 't'        // + source + entry key → version
 )
 
@@ -185,6 +186,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		m.saved.ReleasedUs = max(m.saved.ReleasedUs, change.TimeUs)
 		m.saved.Changes++
 	}
+	m.recordMoves(feed.Mutations, checkpoint)
 	if feed.Through > checkpoint {
 		m.saved.Checkpoints[source] = feed.Through
 		m.saved.Timelines[source] = cmp.Or(feed.Timeline, m.saved.Timelines[source])

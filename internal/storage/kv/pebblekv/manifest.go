@@ -114,15 +114,21 @@ func (r *repair) restoreMetadata() error {
 	}
 	// A killed process may have left its last record, or the marker, only in the page cache. Pebble deletes the tables
 	// that this record replaces, and after a loss of power the MANIFEST would name them again.
-	return errors.Join(r.syncFile(current), r.syncFile(mirrorPrefix+current), syncDir(r.FS, r.Dir))
+	return errors.Join(r.writeAgain(current), r.writeAgain(mirrorPrefix+current), syncDir(r.FS, r.Dir))
 }
 
-func (r *repair) syncFile(name string) error {
+// writeAgain makes a file durable as it reads. A sync alone would not: if an earlier one failed, Linux takes the pages for written.
+func (r *repair) writeAgain(name string) error {
+	content, err := readFile(r.FS, r.path(name))
+	if err != nil {
+		return err
+	}
 	file, err := r.FS.OpenReadWrite(r.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // restoreMarker returns a marker's value, after setting it if it had none.

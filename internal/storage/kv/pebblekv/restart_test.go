@@ -54,6 +54,31 @@ func (f dyingFile) Sync() error {
 	return f.File.Sync()
 }
 
+// afterFailedSync takes the pages of a file that it reopens for written, so a sync alone does nothing.
+type afterFailedSync struct{ vfs.FS }
+
+func (a afterFailedSync) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := a.FS.OpenReadWrite(path, category, options...)
+	return &cleanFile{File: file}, err
+}
+
+type cleanFile struct {
+	vfs.File
+	dirty bool
+}
+
+func (f *cleanFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.dirty = true
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *cleanFile) Sync() error {
+	if !f.dirty {
+		return nil
+	}
+	return f.File.Sync()
+}
+
 // The start reads a compaction's record from the page cache, and deletes the compaction's inputs. Then the power fails.
 func TestAStartDeletesNoTableThatTheDurableManifestNames(t *testing.T) {
 	disk, dead := vfs.NewCrashableMem(), &atomic.Bool{}
@@ -76,7 +101,7 @@ func TestAStartDeletesNoTableThatTheDurableManifestNames(t *testing.T) {
 	}
 
 	crashes := make(chan vfs.FS, 16)
-	e, err = Open(configOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	e, err = Open(configOn(errorfs.Wrap(afterFailedSync{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind != errorfs.OpRemove || !strings.HasSuffix(op.Path, ".sst") {
 			return nil
 		}

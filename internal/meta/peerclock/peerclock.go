@@ -1,0 +1,162 @@
+// Package peerclock lets a leader measure time by other nodes' clocks. A hypervisor may pause a machine together
+// with all its clocks, and nothing on that machine then shows that time has passed.
+//
+// Peers put a reading of their monotonic clocks into their answers to the leader's rounds. To time something, the leader
+// keeps the [Readings] that it had heard when that began. Each was taken before the beginning, so a later reading less that
+// one is at least the time that has passed, unless that peer was paused too. Nothing is supposed of what a clock did
+// between its last reading and the beginning, and clocks need not agree.
+//
+// The package keeps no clock and does no I/O. model/pause.pml checks the rule, and journal/bugs/paused-clocks.md has the reasons.
+package peerclock
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const (
+	// Interval is how often a leader that is timing things should ask. A time may come out too long by about as much.
+	Interval = 100 * time.Millisecond
+	// A reading is fresh for this long after it has arrived.
+	freshFor = 250 * time.Millisecond
+	// Readings are usually of use for no longer than this, which is the length of a source lease.
+	usedFor = 2 * time.Second
+
+	// Unknown is a time that has no bound.
+	Unknown = time.Duration(math.MaxInt64)
+)
+
+// Reading is what one node's clock showed. A clock begins again with each run of its node.
+type Reading struct {
+	Node api.NodeID
+	Run  uint64
+	Time time.Duration
+}
+
+// Readings are the last of each peer as of some moment. They never change. Nil stands for a moment that peers need not time.
+type Readings struct {
+	number uint64
+	all    []Reading
+}
+
+// Earliest returns the earlier of two Readings of one Clocks. It is nil only if both are.
+func Earliest(a, b *Readings) *Readings {
+	if a == nil || b != nil && b.number < a.number {
+		return b
+	}
+	return a
+}
+
+// Clocks is what one leader has heard. The zero Clocks has heard nothing.
+type Clocks struct {
+	peers []peer
+	// last is what Read returned, or nil if anything has been heard since. reads counts the different ones.
+	last  *Readings
+	reads uint64
+	// Some Readings may be in use until then.
+	usedUntil time.Duration
+}
+
+type peer struct {
+	Reading
+	round uint64
+	// The round was sent, and its answer arrived, at these times on the leader's clock.
+	askedAt, heardAt time.Duration
+	// Until then Readings may be in use that lack a fresh one of this peer.
+	missedUntil time.Duration
+	chosen      bool
+}
+
+func (p *peer) fresh(now time.Duration) bool { return p != nil && now-p.heardAt < freshFor }
+
+func (c *Clocks) peer(node api.NodeID) *peer {
+	for i := range c.peers {
+		if c.peers[i].Node == node {
+			return &c.peers[i]
+		}
+	}
+	return nil
+}
+
+// Hear takes a peer's answer to a round that was sent at askedAt.
+func (c *Clocks) Hear(r Reading, round uint64, askedAt, now time.Duration) {
+	p := c.peer(r.Node)
+	switch {
+	case p == nil:
+		c.peers = append(c.peers, peer{missedUntil: c.usedUntil})
+		p = &c.peers[len(c.peers)-1]
+	case round <= p.round:
+		return
+	case r.Run != p.Run:
+		p.missedUntil = c.usedUntil
+	}
+	p.Reading, p.round, p.askedAt, p.heardAt = r, round, askedAt, now
+	c.last = nil
+}
+
+// Answered reports whether a node has answered a round, or a later one.
+func (c *Clocks) Answered(node api.NodeID, round uint64) bool {
+	p := c.peer(node)
+	return p != nil && p.round >= round
+}
+
+// Fresh reports whether a node has been heard lately.
+func (c *Clocks) Fresh(node api.NodeID, now time.Duration) bool { return c.peer(node).fresh(now) }
+
+// Steady reports whether a node is Fresh, and was in all recent Readings. Any other would make times far too long.
+func (c *Clocks) Steady(node api.NodeID, now time.Duration) bool {
+	p := c.peer(node)
+	return p.fresh(now) && now >= p.missedUntil
+}
+
+// InUse reports whether anything has lately begun to be timed.
+func (c *Clocks) InUse(now time.Duration) bool { return now < c.usedUntil }
+
+// Read returns the Readings by which to time something that begins now.
+func (c *Clocks) Read(now time.Duration) *Readings {
+	c.usedUntil = now + usedFor
+	for i := range c.peers {
+		if p := &c.peers[i]; !p.fresh(now) {
+			p.missedUntil = c.usedUntil
+		}
+	}
+	if c.last == nil {
+		c.reads++
+		c.last = &Readings{number: c.reads, all: make([]Reading, len(c.peers))}
+		for i := range c.peers {
+			c.last.all[i] = c.peers[i].Reading
+		}
+	}
+	return c.last
+}
+
+// Choose says which peers Elapsed is to go by.
+func (c *Clocks) Choose(chosen func(api.NodeID) bool) {
+	for i := range c.peers {
+		c.peers[i].chosen = chosen(c.peers[i].Node)
+	}
+}
+
+// Elapsed returns the time from some Readings until a time on the leader's clock, by the fastest of the chosen peers.
+// It is Unknown if there is none, or if the Readings lack one's present run.
+func (c *Clocks) Elapsed(since *Readings, until time.Duration) time.Duration {
+	longest, timed := time.Duration(0), false
+	for i := range c.peers {
+		p := &c.peers[i]
+		if !p.chosen {
+			continue
+		}
+		at := slices.IndexFunc(since.all, func(r Reading) bool { return r.Node == p.Node && r.Run == p.Run })
+		if at < 0 {
+			return Unknown
+		}
+		longest, timed = max(longest, p.Time-since.all[at].Time+until-p.askedAt), true
+	}
+	if !timed {
+		return Unknown
+	}
+	return longest
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// An index shard's leader times its source leases and its lag. A pause may stop its own clocks, so its rounds also ask
+// for those of other nodes (package peerclock). It goes by the majority that has answered its last barrier: if only a
+// minority was paused, one of their clocks has run. A leader that is a majority by itself asks nodes outside its group.
+
+// maxOutsiders is how many of those it asks. One answer is enough, and the other node may hang.
+const maxOutsiders = 2
+
+type clocks struct {
+	peerclock.Clocks
+	// These are as of the last round. alone says that the leader was a majority by itself, and local
+	// that no other node had a replica of its table either, so that a pause would stop its sources with it.
+	alone, local bool
+	outsiders    []api.NodeID
+}
+
+func (t *term) asksForClocks() bool {
+	return t.r.meta.Kind == api.Shard_INDEX && !version.Lacks(t.View().Format, version.Format6)
+}
+
+func (t *term) AwaitClocks(done func()) {
+	now := t.Now()
+	if !t.asksForClocks() || t.suffice(func(node api.NodeID) bool { return t.clocks.Fresh(node, now) }) {
+		done()
+	} else {
+		t.afterRound(done)
+	}
+}
+
+func (t *term) ReadClocks() *peerclock.Readings {
+	if !t.asksForClocks() {
+		return nil
+	}
+	return t.clocks.Read(t.Now())
+}
+
+func (t *term) Elapsed(since *peerclock.Readings, until time.Duration) time.Duration {
+	if since == nil || t.clocks.local {
+		return 0
+	}
+	return t.clocks.Elapsed(since, until)
+}
+
+// chooseOutsiders is called as a round begins.
+func (t *term) chooseOutsiders() {
+	c, set := &t.clocks, t.r.set
+	c.alone = t.majority(func(id api.ReplicaID) bool { return id == t.r.id })
+	c.local, c.outsiders = c.alone && !t.hasSourceElsewhere(), c.outsiders[:0]
+	if !c.alone || c.local {
+		return
+	}
+	nodes := t.View().Nodes()
+	for i := 0; i < len(nodes) && len(c.outsiders) < maxOutsiders; i++ {
+		// All of a node's shards ask the same nodes, so that their rounds share frames.
+		if node := nodes[(i+int(set.Self))%len(nodes)].Id; node != set.Self && !set.Peer(node).Down {
+			c.outsiders = append(c.outsiders, node)
+		}
+	}
+}
+
+func (t *term) hasSourceElsewhere() bool {
+	view := t.View()
+	return len(view.Nodes()) > 1 && slices.ContainsFunc(view.Table(view.Shard(t.r.shard).GetTable()).GetRanges(), func(r *api.Range) bool {
+		return slices.ContainsFunc(view.Shard(r.Shard).GetMembers(), func(m *api.Member) bool { return m.Node != t.r.set.Self })
+	})
+}
+
+// suffice reports whether the clocks of some other nodes are all that a round has to wait for.
+func (t *term) suffice(among func(api.NodeID) bool) bool {
+	if c := &t.clocks; c.alone {
+		return len(c.outsiders) == 0 || slices.ContainsFunc(c.outsiders, among)
+	}
+	return t.rounds.timedFrom != 0 && t.majority(func(id api.ReplicaID) bool { return id == t.r.id || among(t.r.member(id).GetNode()) })
+}
+
+// chooseClocks has Elapsed go by the nodes that have answered a round, and reports whether those suffice.
+//
+// A node that has just come back cannot time the leases from before. Every row would be checked if the leader went
+// by its clock, so the leader waits for the steady nodes instead, while there are enough of those.
+func (t *term) chooseClocks(round uint64) bool {
+	c, now := &t.clocks, t.Now()
+	steadySuffice := t.suffice(func(node api.NodeID) bool { return c.Steady(node, now) })
+	counts := func(node api.NodeID) bool { return c.Answered(node, round) && (!steadySuffice || c.Steady(node, now)) }
+	if !t.suffice(counts) {
+		return false
+	}
+	c.Choose(counts)
+	return true
+}

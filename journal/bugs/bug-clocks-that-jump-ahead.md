@@ -1,0 +1,20 @@
+# Clocks that jumped ahead expired live records
+
+**Seen.** All clocks were a year ahead for ten seconds, and 20 of 20 records expired a month early. The vote guarded only against a minority.
+
+**Fix.** From data format 6 the agreed time has a ceiling, which advances by monotonic clocks and stays 5 s above clocks that run evenly.
+Every node carries it forward, so a new leader of the catalog allows no jump either. It is logged each minute, for a restart of all nodes.
+`accept-time` raises it. That request names the caller's time, so a late try cannot accept a later jump.
+
+| Option | Why not |
+|---|---|
+| Allow some minutes at every vote or new leader | Sessions live for minutes, and the allowances would add up. |
+| Stop all deleting after a jump | Disks would fill until somebody came. Under a ceiling it goes on, late by a constant. |
+| Keep the ceiling up when most clocks go back | A cluster that was founded with fast clocks would never be guarded, and a hold that slow clocks dated would lapse when they were mended. |
+| Believe no shutdown at all | Every restart of a single node would need an operator. So a jump of under five minutes while no node runs still passes. |
+| Make the wait a problem in `status` | `status --check` gates restarts, and nothing about a restart is less safe. It is a note. |
+
+**What else deleted by time.** Feeds and holds already went by the agreed time. Notes of progress, the longer life of stamped
+results, and `backup --retain` now do too. Other results of request ids age by the monotonic clock. `backup prune --retain` has no
+cluster to ask, so it can still give up too much if both its machine's clock and the backup's end are ahead.
+Commit times still follow a jump, and the changes that it has dated stay until that time or the feed's size.

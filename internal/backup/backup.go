@@ -17,6 +17,7 @@
 //	restore.go  making and loading the tables, and building their indexes
 //	replay.go   working out a table's records at a moment
 //	prune.go    giving up old moments
+//	retain.go   which moments are old
 //	verify.go   checking the files
 package backup
 
@@ -80,6 +81,7 @@ type Backup struct {
 	store  *trackedStore
 	pages  *window.Window
 	id     uint64
+	clock  agreedClock
 	// tables and newTables are as the catalog had them at the start of the round.
 	tables    map[api.TableID]*table
 	newTables *api.NewTables
@@ -206,6 +208,7 @@ func (b *Backup) round(ctx context.Context) error {
 	if err := b.checkDropped(ctx); err != nil {
 		return err
 	}
+	b.manifest.AheadUs = b.clock.aheadUs(ctx, b.client.Status, b.manifest, cutUs)
 	cutShort := b.noteCut(cutUs)
 	if err := b.manifest.Save(ctx, b.store); err != nil {
 		return err

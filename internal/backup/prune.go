@@ -200,17 +200,3 @@ func savePruned(ctx context.Context, s store.Store, first *archive.Manifest, atU
 	}
 	return nil, fmt.Errorf("%w; run the prune again", store.ErrChanged)
 }
-
-// PruneOlder keeps the moments of some time before now, or before the backup's end if that is earlier. So neither a
-// wrong clock nor a backup that has stopped can make it give up more.
-func PruneOlder(ctx context.Context, s store.Store, retain time.Duration) (Pruned, error) {
-	return pruneOlder(ctx, s, retain, time.Now())
-}
-
-func pruneOlder(ctx context.Context, s store.Store, retain time.Duration, now time.Time) (Pruned, error) {
-	m, err := archive.Load(ctx, s)
-	if err != nil {
-		return Pruned{}, err
-	}
-	return Prune(ctx, s, time.UnixMicro(min(now.UnixMicro(), m.ThroughUs)).Add(-retain))
-}

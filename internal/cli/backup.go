@@ -210,6 +210,10 @@ The backup's last moment is always kept. The backup may be running meanwhile.`,
 			return err
 		}
 		verdict := fmt.Sprintf("is pruned (files deleted: %d)", pruned.Deleted)
+		if ahead := time.Duration(pruned.Manifest.AheadUs) * time.Microsecond; ahead > 0 && *retain > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "ledgerline: the backup ends %v after the time that its cluster had seen pass, so that much more is kept. "+
+				"If the clocks are right, run `ledgerline accept-time` and back up again, or use --before.\n", ahead.Round(time.Second))
+		}
 		return printer{cmd.OutOrStdout(), *asJSON}.backup(pruned.Manifest, place, verdict)
 	}
 	return cmd

@@ -15,6 +15,16 @@ Every node carries it forward, so a new leader of the catalog allows no jump eit
 | Make the wait a problem in `status` | `status --check` gates restarts, and nothing about a restart is less safe. It is a note. |
 
 **What else deleted by time.** Feeds and holds already went by the agreed time. Notes of progress, the longer life of stamped
-results, and `backup --retain` now do too. Other results of request ids age by the monotonic clock. `backup prune --retain` has no
-cluster to ask, so it can still give up too much if both its machine's clock and the backup's end are ahead.
+results, and `backup --retain` now do too. Other results of request ids age by the monotonic clock.
 Commit times still follow a jump, and the changes that it has dated stay until that time or the feed's size.
+
+**The prune without a cluster.** `backup prune --retain` went by its machine's clock and the backup's end, and one bad time server moves both.
+Each cut now notes in the manifest how far it is ahead of the agreed time, and the prune keeps that much more. A status calls every node,
+so a run asks once and carries the answer forward by its monotonic clock. While its cuts are ahead it asks again each minute, to hear of `accept-time`.
+`TestNothingIsDeletedByAJumpOfTheClocksUntilItIsAccepted` has this and that command.
+
+**Small jumps stay.** In one history all nodes are off for four minutes. In another they are off for a second, and their clocks jump by the rest.
+Every disk, clock and message is the same from then on, so no later observation tells them apart. Deleting four minutes late for good would be safe in both.
+But the next stop adds its own length, so no bounded delay is safe for every history, and in the first history expiry is promised within seconds,
+unaided. The simulation demands 4 s after its power cuts. A jump under 5 s is likewise the same as monotonic clocks that stood still, or ran slow, beside right wall clocks.
+The other design is simple: delete `maxShutdown`, the headroom and the gain of a third. Every restart of a single node would then make expiry later, until an operator accepts the time.

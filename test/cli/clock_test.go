@@ -1,8 +1,11 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,5 +55,52 @@ func TestAClientLearnsThatItsClockIsAheadBeforeItWrites(t *testing.T) {
 		if (behind - time.Hour).Abs() < time.Minute {
 			return
 		}
+	}
+}
+
+// The node's clock begins an hour behind that of the commands. Once it has jumped, all clocks agree on the later time.
+func TestNothingIsDeletedByAJumpOfTheClocksUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
+	faults := filepath.Join(t.TempDir(), "faults")
+	setClock := func(jump time.Duration) {
+		next := faults + ".next" // The node would take a file that is half written for a right clock.
+		if err := os.WriteFile(next, []byte(failpoint.ClockFault{Jump: jump}.String()), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.Rename(next, failpoint.ClockFile(faults)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const noRows = `"rows": ?\[\]`
+	setClock(-time.Hour)
+	s := newShell(t, localtest.Start(t, local.Config{Nodes: 1, Env: func(int) []string { return []string{"LEDGERLINE_FAILPOINTS=" + faults} }}))
+	s.ok("table create carts --shards 1 --expires until", ``)
+	s.ok(fmt.Sprint("put carts id=1 until=", time.Now().Add(-time.Hour).Unix()), ``)
+	s.eventually("scan carts --json", noRows)
+	s.ok(fmt.Sprint("put carts id=1 until=", time.Now().Add(-30*time.Minute).Unix()), ``)
+	first := s.ok("backup --to copy --json", `"from": ?"([^"]+)"`)
+
+	setClock(time.Hour)
+	s.eventually("status", `accept-time`)
+	s.fails("accept-time", `set those that are wrong`)
+	setClock(0)
+	s.ok("backup --to copy", `is complete`)
+	prune := func() string { // It has no --timeout, which the shell would add.
+		out, err := exec.CommandContext(t.Context(), localtest.Binary(t), "backup", "prune", "--from", filepath.Join(s.dir, "copy"), "--retain", "30m", "--json").CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return string(out)
+	}
+	if out := prune(); !strings.Contains(out, first) || !strings.Contains(out, "that much more is kept") {
+		t.Errorf("the prune must keep the moment %s, and say why:\n%s", first, out)
+	}
+	s.ok("get carts id=1", `until`)
+
+	s.eventually("accept-time", `deletes what is due`)
+	s.eventually("scan carts --json", noRows)
+	s.ok("backup --to copy", `is complete`)
+	if strings.Contains(prune(), first) {
+		t.Errorf("the prune has kept %s, although the time is accepted", first)
 	}
 }

@@ -42,6 +42,8 @@ type Manifest struct {
 	Cluster uint64 `json:"cluster,string"`
 	// ThroughUs is its last cut: the latest moment at which it has every table. It is 0 until the backup is complete.
 	ThroughUs int64 `json:"through_us"`
+	// AheadUs, unless 0, is how far that cut is beyond the time that the cluster had seen pass, as after a jump of its clocks.
+	AheadUs int64 `json:"ahead_us,omitempty"`
 	// ReachedUs is a time that no record or change in its files has passed. The next cut is no earlier.
 	ReachedUs int64 `json:"reached_us"`
 	// Copies are in the order in which they began.

@@ -272,6 +272,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A revocation failed while nodes were paused](bug-revocation-under-pauses.md)
 - [A scan by HTTP or gRPC held its rows uncharged while it waited](bug-scans-hold-rows-uncharged.md)
 - [Searches for a detour kept a busy catalog down](bug-searches-keep-the-catalog-down.md)
+- [A client kept to a bypass whose leader had left the cluster](bug-bypass-to-a-node-that-is-gone.md)
 - [A few large records cut a filtered page short](bug-short-page-beside-large-records.md)
 - [Where every disk was slow, elections never ended](bug-slow-elections.md)
 - [A start waited for a witness that had been given up](bug-claim-waits-for-the-given-up.md)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -23,6 +25,12 @@ type Trace struct {
 
 // note adds a line to the trace and to the digest.
 func (s *schedule) note(format string, args ...any) {
+	for i, arg := range args {
+		// Protobuf doubles the spaces of its text in one build in two, and the digest decides on some faults.
+		if m, ok := arg.(proto.Message); ok {
+			args[i] = strings.ReplaceAll(fmt.Sprint(m), "  ", " ")
+		}
+	}
 	line := fmt.Sprintf(format, args...)
 	_, _ = fmt.Fprint(s.digest, s.now, line)
 	s.tell(line)

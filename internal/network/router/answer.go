@@ -49,6 +49,10 @@ func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 		r.redirected(c, try, a)
 	case code == api.Error_SHARD_GONE:
 		r.end(c, a.Err)
+	case code == api.Error_UNAVAILABLE && a.Via != 0 && r.policy.Persistent:
+		// The node in the middle says this of a leader that has left the cluster. It shows no leader, so the others are asked.
+		r.pause(c, a.Err, false)
+		c.setParked(c.parked || a.Node == rt.leader)
 	default:
 		if a.Leader != 0 && a.Node == rt.leader {
 			rt.leader = a.Leader

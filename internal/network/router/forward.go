@@ -128,9 +128,9 @@ func (r *Router) makeRoom(c *Call) {
 
 // heard notes by which way an answer has come.
 func (r *Router) heard(node, via api.NodeID, code api.Error_Code) {
-	// The node in the middle gives these answers too.
-	unsure := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
-	if len(r.bypasses) == 0 || via != 0 && unsure && r.bypasses[node].untried {
+	// The node in the middle gives these answers too. It says "unavailable" for as long as it is asked for a node that is gone.
+	unsure := code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
+	if len(r.bypasses) == 0 || via != 0 && (code == api.Error_UNAVAILABLE || unsure && r.bypasses[node].untried) {
 		return
 	}
 	switch via {

@@ -401,3 +401,41 @@ func TestALiveLeaderThatAnswersNothingIsDoubtedInTheEnd(t *testing.T) {
 	}
 	t.Errorf("the call got %v", r.err)
 }
+
+// The node in the middle refuses at once, since the leader has left the cluster. The followers know of a new one.
+func TestABypassToALeaderThatIsGoneIsGivenUp(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	d.start(Call{})
+	for ; d.via(1) == 0; d.tick() {
+		for _, s := range d.take() {
+			if s.Node == 2 {
+				d.answer(s, notLeader(1))
+			}
+		}
+	}
+	for _, c := range d.Calls() {
+		d.Abort(c, c.TimedOut())
+	}
+	d.take()
+	began, r := d.now, d.start(Call{})
+	for !r.done {
+		if len(d.sent) == 0 {
+			d.tick()
+		}
+		for _, s := range d.take() {
+			switch {
+			case r.done, s.Node == 1 && s.Via == 0:
+			case s.Node == 1:
+				d.answer(s, api.Errorf(api.Error_UNAVAILABLE, "this node knows of no node 1 to forward to"))
+			case s.Node == 2:
+				d.answer(s, notLeader(3))
+			default:
+				d.answer(s, nil)
+			}
+		}
+	}
+	if took := d.now - began; r.err != nil || took > 50*time.Millisecond {
+		t.Errorf("the call ended after %v with %v", took, r.err)
+	}
+}

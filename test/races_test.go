@@ -141,6 +141,8 @@ func pagesAmidChurn(s *stage) {
 		query.Tokens = append(query.Tokens, s.expect(op, "").Token)
 	}
 	movers := []int64{s.id(), s.id(), s.id()}
+	// The movers cross the cursor, at which an exact walk would end with an error. The checker judges those under faults.
+	query.Inexact = true
 	for _, query.Descending = range []bool{false, true} {
 		seen := map[any]int{}
 		for n, more := 0, true; more; n++ {

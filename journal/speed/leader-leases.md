@@ -108,7 +108,7 @@ Each of ten rules breaks it when taken out. One was a surprise. We took it for m
 after it recovers, and with three replicas the model held without it. With five, the twin can recover without the leader. The original goes on promising, and once the leader
 hears of the twin it adds that promise to one from a follower that had fenced the original long before.
 
-**Found by reading the code.** `TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded` holds the first. The other two cost only time: `TestARequestForAVoteAfterItsElectionEndsNoPromises` and `TestADeferredVoteIsForgottenOnceItsSenderLeads`.
+**Found by reading the code.** The first could give a stale answer, and the other two cost only time. Each had a test, which was deleted with the lease.
 - A new replica was never silent. But it can promise before its log is synced, so a process that was killed then could create it again and vote at once. It is now silent until 125 ms after its node started.
 - A request for a vote that came after its election was over stopped a follower's promises for the rest of the term. That cost only rounds.
 - A deferred request whose sender had won meanwhile passed for a sign that the leader had stepped down.

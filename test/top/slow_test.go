@@ -39,7 +39,7 @@ func (s stage) metricsOf(_ int, node local.Node) ([]byte, error) {
 }
 
 func TestSlowCallsAreLoggedWithTheirWaitsAndWithoutTheirData(t *testing.T) {
-	s := newStage(t, local.Config{Args: func(int) []string { return []string{"--log-slow", "1us"} }})
+	s := newStage(t, local.Config{TLS: true, Args: func(int) []string { return []string{"--log-slow", "1us"} }})
 	began := time.Now()
 	s.run("index", "create", "orders", "by_email", "--partition", "email", "--unique", "--shards", "1")
 	s.run("index", "create", "orders", "by_merchant", "--partition", "merchant_id", "--shards", "1")

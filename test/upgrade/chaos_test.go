@@ -25,7 +25,7 @@ func checkPromisesThroughAnUpgrade(t *testing.T, format uint32) {
 	link, newProgram := filepath.Join(t.TempDir(), "ledgerline"), localtest.PlainBinary(t)
 	must(t, os.Symlink(oldRelease(t, format).program, link))
 	cfg := chaos.Config{
-		Workload: workload.Config{Seed: 1, Shards: 12, Clients: 32, Rate: 100},
+		Workload: workload.Config{Seed: 1, Shards: 12, Clients: 32, Rate: 100, Upgrading: true},
 		Nodes:    3, Dir: t.TempDir(), Binary: link, Out: t.Output(),
 	}
 	must(t, chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) (err error) {

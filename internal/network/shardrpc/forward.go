@@ -10,6 +10,10 @@ import (
 // This is the node in the middle of a forwarded try; router/forward.go says when there is one. It passes
 // the try on once, to the next hop that the sender names, and the answer back. It never retries or looks for a leader.
 
+// replyGrace is how long a forwarded try outlasts its timeout. The shard gives up at that timeout too, and its
+// reason, such as an index that is behind a token, tells the client more than this node's would.
+const replyGrace = 500 * time.Millisecond
+
 // Forward passes on a client's try, which has no envelope yet, and so no origin but this lane.
 func (r *Caller) Forward(parent Parent, shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	write := req.GetWrite()
@@ -22,7 +26,7 @@ func (r *Caller) Forward(parent Parent, shard api.ShardID, req *wire.Request, ti
 	default:
 		next := &wire.Request{CatalogVersion: req.CatalogVersion, Account: req.Account, Op: req.Op}
 		c := r.newCall(parent, shard, shard, next, timeout, done)
-		c.forwardedUntil = r.lane.Now() + max(timeout, time.Millisecond)
+		c.forwardedUntil = r.lane.Now() + timeout + replyGrace
 		r.node.Send(req.NextHop, c.envelope)
 	}
 }

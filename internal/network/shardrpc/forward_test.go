@@ -37,3 +37,17 @@ func TestAClientsTryIsForwardedOnceAndAnsweredOnce(t *testing.T) {
 	c.tickAt(2 * time.Second)
 	expect(api.Error_OUTCOME_UNKNOWN, 3)
 }
+
+func TestAForwardedTryBringsBackTheReasonThatItsShardGivesAtTheDeadline(t *testing.T) {
+	c := newCaller(t)
+	c.repliedBy(1, &wire.Reply{})
+	c.view = c.view.Apply(&api.Delta{Since: 1, Version: 2, Nodes: []*api.Node{{Id: 3}}})
+	var got *wire.Reply
+	query := &wire.Request_Query{Query: &api.QueryRequest{}}
+	c.Forward(&parent{}, shard, &wire.Request{NextHop: 3, Op: query}, time.Second, func(reply *wire.Reply) { got = reply })
+	c.tickAt(time.Second + 10*time.Millisecond)
+	c.repliedBy(3, &wire.Reply{Error: api.Errorf(api.Error_NOT_CURRENT, "behind")})
+	if got.GetError().GetCode() != api.Error_NOT_CURRENT {
+		t.Fatalf("the client gets %v", got)
+	}
+}

@@ -52,6 +52,8 @@ type Config struct {
 	Replicas uint32
 	// Clients together start about Rate pieces of work a second, unless they are all stuck.
 	Clients, Rate int
+	// Upgrading says that the cluster's data format rises during the run.
+	Upgrading bool
 }
 
 // Workload is one recorder's clients.

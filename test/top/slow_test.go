@@ -32,7 +32,7 @@ func logOf(i int, node local.Node) ([]byte, error) {
 func (s stage) metricsOf(_ int, node local.Node) ([]byte, error) {
 	req, err := http.NewRequestWithContext(s.Context(), http.MethodGet, s.cluster.URL(node)+"/metrics", nil)
 	s.must(err)
-	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: s.cluster.TLS()}).RoundTrip(req)
 	s.must(err)
 	defer resp.Body.Close()
 	return io.ReadAll(resp.Body)

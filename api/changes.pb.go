@@ -96,6 +96,8 @@ type ChangesRequest struct {
 	UntilUs int64 `protobuf:"varint,10,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	// For streams, and with a cursor: up to 1,000 commit times that it has reached. The page waits for every shard.
 	PastsAtUs []int64 `protobuf:"varint,11,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
+	// Those digests have up to twelve digits in place of four. From format 6 on.
+	LongPasts bool `protobuf:"varint,41,opt,name=long_pasts,json=longPasts,proto3" json:"long_pasts,omitempty"`
 	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
 	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
 	// Unless 0, a transaction's changes are divided among pages that take at most so many bytes, or 4 MiB if that is more.
@@ -212,6 +214,13 @@ func (x *ChangesRequest) GetPastsAtUs() []int64 {
 	return nil
 }
 
+func (x *ChangesRequest) GetLongPasts() bool {
+	if x != nil {
+		return x.LongPasts
+	}
+	return false
+}
+
 func (x *ChangesRequest) GetIgnoresUnchanged() bool {
 	if x != nil {
 		return x.IgnoresUnchanged
@@ -298,7 +307,7 @@ type ChangesReply struct {
 	// Only without a cursor: none of the shards has deleted a later change than this.
 	Trimmed *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// For each of `pasts_at_us`, a digest that changes if a shard is set back to before that time.
-	Pasts []uint32 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	Pasts []uint64 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	// Some shard's changes of one commit time have come only in part so far, because of `max_reply_bytes`.
 	InTransaction bool `protobuf:"varint,9,opt,name=in_transaction,json=inTransaction,proto3" json:"in_transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -384,7 +393,7 @@ func (x *ChangesReply) GetTrimmed() *ChangeRank {
 	return nil
 }
 
-func (x *ChangesReply) GetPasts() []uint32 {
+func (x *ChangesReply) GetPasts() []uint64 {
 	if x != nil {
 		return x.Pasts
 	}
@@ -706,6 +715,7 @@ type ShardChangesRequest struct {
 	Backup  bool  `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
 	// As in ChangesRequest.
 	PastsAtUs []int64 `protobuf:"varint,8,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
+	LongPasts bool    `protobuf:"varint,41,opt,name=long_pasts,json=longPasts,proto3" json:"long_pasts,omitempty"`
 	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
 	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -798,6 +808,13 @@ func (x *ShardChangesRequest) GetPastsAtUs() []int64 {
 	return nil
 }
 
+func (x *ShardChangesRequest) GetLongPasts() bool {
+	if x != nil {
+		return x.LongPasts
+	}
+	return false
+}
+
 func (x *ShardChangesRequest) GetIgnoresUnchanged() bool {
 	if x != nil {
 		return x.IgnoresUnchanged
@@ -817,7 +834,7 @@ type ShardChangesReply struct {
 	// With a first position: the shard has deleted no later change than this, but for those that changed nothing.
 	Trimmed *ChangeRank `protobuf:"bytes,6,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// As in ChangesReply.
-	Pasts         []uint32 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	Pasts         []uint64 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,7 +911,7 @@ func (x *ShardChangesReply) GetTrimmed() *ChangeRank {
 	return nil
 }
 
-func (x *ShardChangesReply) GetPasts() []uint32 {
+func (x *ShardChangesReply) GetPasts() []uint64 {
 	if x != nil {
 		return x.Pasts
 	}
@@ -1049,7 +1066,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xe9\x03\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x88\x04\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -1062,7 +1079,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06backup\x18\t \x01(\v2\x19.ledgerline.v1.BackupReadR\x06backup\x12\x19\n" +
 	"\buntil_us\x18\n" +
 	" \x01(\x03R\auntilUs\x12\x1e\n" +
-	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\x12+\n" +
+	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\x12\x1d\n" +
+	"\n" +
+	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
 	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\x12&\n" +
 	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\"*\n" +
 	"\x05Start\x12\n" +
@@ -1083,7 +1102,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"inSnapshot\x12\x15\n" +
 	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\x123\n" +
 	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\b \x03(\rR\x05pasts\x12%\n" +
+	"\x05pasts\x18\b \x03(\x04R\x05pasts\x12%\n" +
 	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
@@ -1107,7 +1126,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x04next\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\x04next\"G\n" +
 	"\x10SnapshotPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xcd\x02\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xec\x02\n" +
 	"\x13ShardChangesRequest\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x04from\x129\n" +
 	"\x05start\x18\x02 \x01(\x0e2#.ledgerline.v1.ChangesRequest.StartR\x05start\x12\x14\n" +
@@ -1116,7 +1135,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
 	"\x06backup\x18\a \x01(\bR\x06backup\x12\x1e\n" +
-	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12+\n" +
+	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12\x1d\n" +
+	"\n" +
+	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
 	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x86\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
@@ -1126,7 +1147,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\a \x03(\rR\x05pasts\"\x9b\x01\n" +
+	"\x05pasts\x18\a \x03(\x04R\x05pasts\"\x9b\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

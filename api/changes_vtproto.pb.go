@@ -36,6 +36,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.Consumer = m.Consumer
 	r.Backup = m.Backup.CloneVT()
 	r.UntilUs = m.UntilUs
+	r.LongPasts = m.LongPasts
 	r.IgnoresUnchanged = m.IgnoresUnchanged
 	r.MaxReplyBytes = m.MaxReplyBytes
 	if rhs := m.PastsAtUs; rhs != nil {
@@ -92,7 +93,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 		r.Changes = tmpContainer
 	}
 	if rhs := m.Pasts; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Pasts = tmpContainer
 	}
@@ -216,6 +217,7 @@ func (m *ShardChangesRequest) CloneVT() *ShardChangesRequest {
 	r.WaitMs = m.WaitMs
 	r.UntilUs = m.UntilUs
 	r.Backup = m.Backup
+	r.LongPasts = m.LongPasts
 	r.IgnoresUnchanged = m.IgnoresUnchanged
 	if rhs := m.PastsAtUs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -251,7 +253,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 		r.Changes = tmpContainer
 	}
 	if rhs := m.Pasts; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Pasts = tmpContainer
 	}
@@ -363,6 +365,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 		return false
 	}
 	if this.IgnoresUnchanged != that.IgnoresUnchanged {
+		return false
+	}
+	if this.LongPasts != that.LongPasts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,6 +619,9 @@ func (this *ShardChangesRequest) EqualVT(that *ShardChangesRequest) bool {
 	if this.IgnoresUnchanged != that.IgnoresUnchanged {
 		return false
 	}
+	if this.LongPasts != that.LongPasts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -772,6 +780,18 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LongPasts {
+		i--
+		if m.LongPasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IgnoresUnchanged {
 		i--
@@ -1313,6 +1333,18 @@ func (m *ShardChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LongPasts {
+		i--
+		if m.LongPasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IgnoresUnchanged {
 		i--
 		if m.IgnoresUnchanged {
@@ -1666,6 +1698,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.IgnoresUnchanged {
 		n += 3
 	}
+	if m.LongPasts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1866,6 +1901,9 @@ func (m *ShardChangesRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IgnoresUnchanged {
+		n += 3
+	}
+	if m.LongPasts {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2363,6 +2401,26 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresUnchanged = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongPasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongPasts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2689,7 +2747,7 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType == 0 {
-				var v uint32
+				var v uint64
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -2699,7 +2757,7 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= uint64(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -2740,10 +2798,10 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Pasts) == 0 {
-					m.Pasts = make([]uint32, 0, elementCount)
+					m.Pasts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v uint64
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -2753,7 +2811,7 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= uint64(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3671,6 +3729,26 @@ func (m *ShardChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresUnchanged = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongPasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongPasts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3888,7 +3966,7 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType == 0 {
-				var v uint32
+				var v uint64
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3898,7 +3976,7 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= uint64(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3939,10 +4017,10 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Pasts) == 0 {
-					m.Pasts = make([]uint32, 0, elementCount)
+					m.Pasts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v uint64
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3952,7 +4030,7 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= uint64(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

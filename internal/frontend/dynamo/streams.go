@@ -173,7 +173,7 @@ func (c *call) getShardIterator(r *shardIteratorRequest) error {
 	if segment < 0 {
 		return notFound(": Shard does not exist")
 	}
-	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, Segment: uint32(segment), Segments: s.shards, NamesPast: s.namesPast}
+	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, Segment: uint32(segment), Segments: s.shards, Past: s.past}
 	place, err := c.startOf(r, shard)
 	if err != nil {
 		return err
@@ -183,7 +183,7 @@ func (c *call) getShardIterator(r *shardIteratorRequest) error {
 
 func (c *call) startOf(r *shardIteratorRequest, shard stream.Shard) (stream.Place, error) {
 	kind := *r.ShardIteratorType
-	switch at, err := stream.ParseSequence(text(r.SequenceNumber)); {
+	switch at, err := shard.ParseSequence(text(r.SequenceNumber)); {
 	case strings.HasSuffix(kind, "SEQUENCE_NUMBER") != (r.SequenceNumber != nil):
 		return stream.Place{}, invalid("A SequenceNumber must be given with AT_SEQUENCE_NUMBER and " +
 			"AFTER_SEQUENCE_NUMBER, and with no other ShardIteratorType")
@@ -242,7 +242,7 @@ func (c *call) getRecords(r *getRecordsRequest) error {
 		return err
 	}
 	limit := int(*cmp.Or(r.Limit, new(int64(maxStreamRecords))))
-	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, NamesPast: s.namesPast}
+	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, Past: s.past}
 	records, next, err := shard.Read(c.ctx, from.Place, limit)
 	if err == nil {
 		_, err = limits.ReserveReply(c.ctx, streamRecords(records))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
@@ -46,8 +47,8 @@ type streamSettings struct {
 	createdMs int64
 	// ownsFeed says that the feed was switched on for the stream, and so ends with it.
 	ownsFeed bool
-	// namesPast is as in stream.Shard.
-	namesPast bool
+	// past is as in stream.Shard.
+	past changefeed.Modulus
 }
 
 // label describes a new stream of a table that has some labels.
@@ -55,8 +56,10 @@ func (s *streamSpec) label(others labelled, createdMs int64, ownsFeed bool, form
 	shards, _ := strconv.Atoi(others.get(shardsTag)) // Without the tag there is one shard.
 	shards = min(max(shards, 1), maxStreamShards)
 	value := fmt.Sprintf("%s %d %d %t", *s.StreamViewType, shards, createdMs, ownsFeed)
-	if !version.Lacks(format, version.Format5) {
-		value += schema.NamesPastMark
+	if !version.Lacks(format, version.Format6) {
+		value += schema.LongPastMark
+	} else if !version.Lacks(format, version.Format5) {
+		value += schema.ShortPastMark
 	}
 	return &api.Label{Name: streamLabel, Value: value}
 }
@@ -68,7 +71,11 @@ func (t table) stream() *streamSettings {
 	if err != nil || t.Changes == nil || s.shards > maxStreamShards {
 		return nil
 	}
-	s.namesPast = strings.HasSuffix(labels.get(streamLabel), schema.NamesPastMark)
+	if label := labels.get(streamLabel); strings.HasSuffix(label, schema.LongPastMark) {
+		s.past = changefeed.LongPast
+	} else if strings.HasSuffix(label, schema.ShortPastMark) {
+		s.past = changefeed.ShortPast
+	}
 	if s.createdMs == 0 {
 		s.createdMs, _ = strconv.ParseInt(labels.get(createdLabel), 10, 64)
 	}

@@ -102,7 +102,7 @@ func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChanges
 	}
 	ask := &api.ShardChangesRequest{
 		From: p.at, Start: r.req.Start, Backup: r.req.Backup != nil, UntilUs: r.untilUs(), PastsAtUs: r.req.PastsAtUs,
-		IgnoresUnchanged: r.req.IgnoresUnchanged,
+		LongPasts: r.req.LongPasts, IgnoresUnchanged: r.req.IgnoresUnchanged,
 	}
 	switch {
 	case p.at.TimeUs < meetAt:

@@ -1,17 +1,35 @@
 package changefeed
 
-import "github.com/ledgerline/ledgerline/api"
+import (
+	"math/bits"
+
+	"github.com/ledgerline/ledgerline/api"
+)
 
 // A reader who keeps only a time cannot name each shard's timeline, as a cursor does. It keeps a digest of the past
 // instead: the sum, over all its hashes, of the timeline in which each reached that time. No election, split or merge
 // changes that afterwards. A shard that is set back to an earlier time reaches it again in another timeline.
 
+// Modulus bounds a digest. It is a prime, so another timeline gives the same digest only once in so many times.
+type Modulus uint64
+
 const (
-	// pastModulus is the greatest prime that fits the four digits which a stream's sequence number has to spare.
-	pastModulus = 9973
-	// maxPasts bounds the times of one request.
-	maxPasts = 1000
+	// ShortPast is for streams that began at data format 5, whose sequence numbers have four digits to spare.
+	ShortPast Modulus = 9973
+	// LongPast fits into twelve digits, also when the first eight digits of a change's tie are added to it.
+	LongPast Modulus = 998_999_999_993
 )
+
+// maxPasts bounds the times of one request.
+const maxPasts = 1000
+
+// ModulusOf returns the modulus that a request's long_pasts asks for.
+func ModulusOf(long bool) Modulus {
+	if long {
+		return LongPast
+	}
+	return ShortPast
+}
 
 // CheckPasts refuses a request for too many digests.
 func CheckPasts(timesUs []int64) *api.Error {
@@ -22,23 +40,23 @@ func CheckPasts(timesUs []int64) *api.Error {
 }
 
 // PastOf returns the digest of some hashes that share a timeline.
-func PastOf(span *api.HashSpan, timeline uint64) uint32 {
-	hashes := (span.Last-span.First)%pastModulus + 1
-	return uint32(hashes * (timeline % pastModulus) % pastModulus)
+func (m Modulus) PastOf(span *api.HashSpan, timeline uint64) uint64 {
+	high, low := bits.Mul64((span.Last-span.First)%uint64(m)+1, timeline)
+	return bits.Rem64(high, low, uint64(m))
 }
 
-// JoinPasts returns the digest of two sets of hashes together.
-func JoinPasts(a, b uint32) uint32 { return (a + b) % pastModulus }
+// Join returns the digest of two sets of hashes together.
+func (m Modulus) Join(a, b uint64) uint64 { return (a + b) % uint64(m) }
 
 // pasts returns nil unless every part has told its own.
-func (r *Reader) pasts() []uint32 {
+func (r *Reader) pasts() []uint64 {
 	if len(r.req.PastsAtUs) == 0 || r.anyPart(func(p *part) bool { return len(p.pasts) != len(r.req.PastsAtUs) }) {
 		return nil
 	}
-	all := make([]uint32, len(r.req.PastsAtUs))
+	all := make([]uint64, len(r.req.PastsAtUs))
 	for _, p := range r.parts {
 		for i, past := range p.pasts {
-			all[i] = JoinPasts(all[i], past)
+			all[i] = ModulusOf(r.req.LongPasts).Join(all[i], past)
 		}
 	}
 	return all

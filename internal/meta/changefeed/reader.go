@@ -66,7 +66,7 @@ type part struct {
 	failure *api.Error
 	nextAt  time.Time
 	// pasts is from its last answer.
-	pasts []uint32
+	pasts []uint64
 }
 
 // NewReader checks a request. Call Bind next.

@@ -113,7 +113,7 @@ func spellAsAtFormat4(req *api.AlterRequest) {
 	table.Labels = slices.DeleteFunc(table.Labels, func(l *api.Label) bool { return strings.HasPrefix(l.GetName(), PlainNamesLabel) })
 	for _, label := range table.Labels {
 		if label.GetName() == StreamLabel {
-			label.Value = strings.TrimSuffix(label.Value, NamesPastMark)
+			label.Value = strings.TrimSuffix(strings.TrimSuffix(label.Value, ShortPastMark), LongPastMark)
 		}
 	}
 }

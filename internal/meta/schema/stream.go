@@ -11,8 +11,8 @@ import (
 // StreamLabel describes a table's stream in DynamoDB's protocol. Its third word is the time that names the stream.
 const StreamLabel = "aws:stream"
 
-// NamesPastMark ends the label of a stream that has begun at data format 5 or later.
-const NamesPastMark = " past"
+// These marks end the label of a stream that has begun at data format 5, and at a later one.
+const ShortPastMark, LongPastMark = " past", " long-past"
 
 // RestoredLabels returns the labels of a table that is restored at some time. Its stream has none of the old one's
 // records, so it gets another name, by which its consumers notice that.

@@ -227,7 +227,7 @@ func (ws *watchers) read(req *shard.Request, early bool, finish func()) {
 			req.Fail(err)
 		} else if req.Reserve(l.term.Rand(), min(reply.SizeVT(), maxCharge)) {
 			reply.To.Timeline, reply.More = timeline, reply.More || early
-			reply.Pasts = captured.PastsAt(l.state.Captured, changefeed.Span(ask.From), ask.PastsAtUs)
+			reply.Pasts = captured.PastsAt(changefeed.ModulusOf(ask.LongPasts), l.state.Captured, changefeed.Span(ask.From), ask.PastsAtUs)
 			ws.noteSkipped(ask.From, reply.To)
 			ws.replyWithChanges(req, reply)
 		}

@@ -59,7 +59,7 @@ func (s pages) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) 
 }
 
 func (s *scenario) stream() stream.Shard {
-	return stream.Shard{Feed: pages{s}, Table: s.table, NamesPast: true}
+	return stream.Shard{Feed: pages{s}, Table: s.table, Past: changefeed.LongPast}
 }
 
 func forSeeds(t *testing.T, seeds uint64, test func(*scenario, *rand.Rand)) {

@@ -204,7 +204,7 @@ func TestASequenceNumberOutlastsAllThatLosesNothing(t *testing.T) {
 		place := must(s.stream().Latest(s.t.Context()))
 		for step := range 5 {
 			s.put(fmt.Sprint(rng.IntN(30)), `"n":%d`, step).succeeds()
-			saved := must(stream.ParseSequence(s.readStream(place, 1)[0].Sequence.String()))
+			saved := must(s.stream().ParseSequence(s.readStream(place, 1)[0].Sequence.String()))
 			for range 3 {
 				switch id := fmt.Sprint(rng.IntN(30)); rng.IntN(5) {
 				case 0:
@@ -222,4 +222,41 @@ func TestASequenceNumberOutlastsAllThatLosesNothing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A number with a short past is taken after about one in 9,973 losses.
+func TestNoneOfManyHistoriesTakesTheNumberOfAnother(t *testing.T) {
+	s := begin(t)
+	s.keepChanges(true, false)
+	s.Run(time.Second)
+	restore := s.home("ann").BackUp()
+	s.put("ann", `"n":1`).succeeds()
+	s.Run(time.Second)
+	s.put("bob", `"n":1`).succeeds()
+	seen := map[string]bool{}
+	for history := range 400 { // They make 80,000 pairs.
+		records, _, err := s.stream().Read(t.Context(), must(s.stream().Oldest(t.Context())), 10)
+		s.expect(err == nil && len(records) > 0, "got %v, %v", records, err)
+		number := records[len(records)-1].Sequence.String()
+		s.expect(!seen[number], "history %d gives bob's change the number %s again", history, number)
+		seen[number] = true
+		restore()
+		s.Run(100 * time.Millisecond)
+	}
+}
+
+func TestAStreamRefusesATrimmedNumberOnceAnotherShardHasLostAnEarlierChange(t *testing.T) {
+	s := begin(t)
+	s.retain(&api.ChangeRetention{KeepS: 3})
+	restore := s.home("ann").BackUp()
+	s.put("ann", `"n":1`).succeeds()
+	s.Run(100 * time.Millisecond)
+	s.put("bob", `"n":1`).succeeds()
+	kept := s.readStream(must(s.stream().Oldest(t.Context())), 2)[1]
+	restore()
+	s.Run(time.Second)
+	s.put("bob", `"n":1`).succeeds() // It changes nothing, and takes the shard's floor beyond the number.
+	s.Run(time.Minute)
+	_, err := s.stream().Resume(t.Context(), kept.Sequence, false)
+	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "got %v", err)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 )
 
 // A record may outlast an earlier one that another of the table's shards has lost. Its reader must not go on, so a
@@ -13,7 +14,7 @@ import (
 // pastsAt takes a cursor that has reached the times. The shards refuse that if they have been set back since.
 func (s Shard) pastsAt(ctx context.Context, cursor string, timesUs ...int64) (pasts []string, _ error) {
 	ask := s.requestAt(cursor)
-	ask.UntilUs, ask.PastsAtUs = 1, timesUs
+	ask.UntilUs, ask.PastsAtUs, ask.LongPasts = 1, timesUs, s.Past == changefeed.LongPast
 	reply, err := s.Feed.Changes(ctx, ask)
 	if err != nil {
 		return nil, err
@@ -21,14 +22,14 @@ func (s Shard) pastsAt(ctx context.Context, cursor string, timesUs ...int64) (pa
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "a shard of table %q has not told its past", s.Table.Name)
 	}
 	for _, past := range reply.Pasts {
-		pasts = append(pasts, fmt.Sprintf("%0*d", pastDigits, past))
+		pasts = append(pasts, fmt.Sprintf("%0*d", s.pastDigits(), past))
 	}
 	return pasts, nil
 }
 
 // addPasts completes the numbers of the records that were read up to a cursor.
 func (s Shard) addPasts(ctx context.Context, cursor string, records []Record) error {
-	if !s.NamesPast || len(records) == 0 {
+	if s.Past == 0 || len(records) == 0 {
 		return nil
 	}
 	timesUs := make([]int64, len(records))
@@ -42,13 +43,18 @@ func (s Shard) addPasts(ctx context.Context, cursor string, records []Record) er
 	return err
 }
 
-// checkPast takes a cursor of the present.
-func (s Shard) checkPast(ctx context.Context, now string, at Sequence) error {
+// checkPast takes a cursor of the present. It returns the same number, with the tie that it has in this history.
+// Another history's number that passes here gets a tie which no record has.
+func (s Shard) checkPast(ctx context.Context, now string, at Sequence) (Sequence, error) {
 	pasts, err := s.pastsAt(ctx, now, at.TimeUs)
-	if err == nil && pasts[0] != at.Past {
+	if err != nil {
+		return at, err
+	}
+	found, ok := at.withPast(pasts[0])
+	if !ok {
 		const text = "The sequence number %v is not from this stream's history. " +
 			"If the table has lost changes, rebuild what you keep from the stream"
-		return api.Errorf(api.Error_CURSOR_EXPIRED, text, at)
+		return at, api.Errorf(api.Error_CURSOR_EXPIRED, text, at)
 	}
-	return err
+	return found, nil
 }

@@ -38,8 +38,9 @@ type Shard struct {
 	Feed              Feed
 	Table             *api.Table
 	Segment, Segments uint32
-	// NamesPast says whether its sequence numbers have a Past. A stream keeps the kind of number that it began with.
-	NamesPast bool
+	// Past is the kind of digest in its sequence numbers, or 0 if they have none. A stream keeps the kind that it began with,
+	// or a record that is read again would have two numbers.
+	Past changefeed.Modulus
 }
 
 // Place is how far a reader has come. The changes beyond the cursor that are no later than After have been read.
@@ -60,7 +61,7 @@ func (s Shard) request(start api.ChangesRequest_Start) *api.ChangesRequest {
 
 // requestAt returns a read from a cursor. A stream that names pasts began at data format 5, so all nodes know the field.
 func (s Shard) requestAt(cursor string) *api.ChangesRequest {
-	return &api.ChangesRequest{Table: s.Table.Name, Cursor: cursor, IgnoresUnchanged: s.NamesPast}
+	return &api.ChangesRequest{Table: s.Table.Name, Cursor: cursor, IgnoresUnchanged: s.Past != 0}
 }
 
 // times returns those of a cursor's earliest and latest positions.
@@ -155,9 +156,6 @@ func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Plac
 	if err != nil {
 		return Place{}, err
 	}
-	if order := at.compare(trimmed); order < 0 || order == 0 && inclusive {
-		return Place{}, api.Errorf(api.Error_CURSOR_EXPIRED, "The sequence number %v has been trimmed", at)
-	}
 	now, err := s.now(ctx)
 	if err != nil {
 		return Place{}, err
@@ -165,11 +163,14 @@ func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Plac
 	if earliest, _ := times(now); at.TimeUs > earliest {
 		return Place{}, api.Errorf(api.Error_INVALID, "Invalid SequenceNumber: the shard has not reached %v", at)
 	}
-	// A shard forgets the timelines that ended before its floor.
-	if _, floor := times(cursor); s.NamesPast && at.TimeUs >= floor {
-		if err := s.checkPast(ctx, now.String(), at); err != nil {
+	// A shard forgets only the timelines that ended before the last change that it has trimmed.
+	if s.Past != 0 && at.TimeUs >= trimmed.TimeUs {
+		if at, err = s.checkPast(ctx, now.String(), at); err != nil {
 			return Place{}, err
 		}
+	}
+	if order := at.compare(trimmed); order < 0 || order == 0 && inclusive {
+		return Place{}, api.Errorf(api.Error_CURSOR_EXPIRED, "The sequence number %v has been trimmed", at)
 	}
 	for _, p := range now.Positions {
 		p.TimeUs = max(at.TimeUs-1, positionAt(cursor, p.First).TimeUs)

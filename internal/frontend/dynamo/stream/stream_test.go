@@ -98,7 +98,7 @@ func TestAReaderThatKeepsOnlyASequenceNumberGetsEveryChangeOnceAndInOrder(t *tes
 				got = append(got, r.Sequence)
 			}
 			if err == nil && got != nil && f.IntN(3) == 0 {
-				saved, _ := ParseSequence(got[len(got)-1].String())
+				saved, _ := shard.ParseSequence(got[len(got)-1].String())
 				place, err = shard.Resume(t.Context(), saved, false)
 			}
 		}

@@ -54,6 +54,11 @@ func TestPagesNeitherSkipNorRepeatARowThatStoodStill(t *testing.T) {
 					moves++
 					s.put(fmt.Sprint("mover", moves%4), `"merchant":1,"open":%t,"at":%s`, moves%5 > 0, places[moves*7%len(places)])
 				}
+				comeAndGo := func() {
+					moves++
+					s.put(fmt.Sprint("mover of ", moves), `"merchant":1,"open":true,"at":%s`, places[moves*7%len(places)])
+					s.delete(fmt.Sprint("mover of ", moves-2))
+				}
 				for limit := range uint32(5) {
 					for _, descending := range []bool{false, true} {
 						seen := orders.pageThrough(&api.QueryRequest{Limit: limit + 1, Descending: descending, Inexact: true}, stir)
@@ -62,6 +67,15 @@ func TestPagesNeitherSkipNorRepeatARowThatStoodStill(t *testing.T) {
 						}
 						seen = slices.DeleteFunc(seen, func(id string) bool { return strings.HasPrefix(id, "mover") })
 						s.expect(slices.Equal(seen, still), "limit %d, descending %v: %q", limit+1, descending, seen)
+
+						// Rows that come and go end no exact walk.
+						s.Run(time.Second)
+						seen = orders.pageThrough(&api.QueryRequest{Limit: limit + 1, Descending: descending}, comeAndGo)
+						if descending {
+							slices.Reverse(seen)
+						}
+						seen = slices.DeleteFunc(seen, func(id string) bool { return strings.HasPrefix(id, "mover") })
+						s.expect(slices.Equal(seen, still), "exactly, limit %d, descending %v: %q", limit+1, descending, seen)
 					}
 				}
 			})
@@ -112,6 +126,19 @@ func TestARowThatMovedFarDownDoesNotEndThePage(t *testing.T) {
 	s.open("b", 100).succeeds()
 	seen := orders.pageThrough(&api.QueryRequest{Limit: 2, Inexact: true}, held.Release)
 	s.expect(slices.Equal(seen, words("a c d e f b")), "the pages have %q", seen)
+}
+
+func TestAnExactWalkPastARowThatMovedFarDownIsWholeOrFails(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.openMany(6)
+	held := s.Hold(changes)
+	s.open("b", 100).succeeds()
+	first := orders.query(&api.QueryRequest{Limit: 2}).shows("a", "c")
+	held.Release()
+	if rest := orders.query(&api.QueryRequest{Cursor: first.reply.GetQuery().Cursor}); rest.code() != api.Error_CURSOR_EXPIRED {
+		rest.shows("d", "e", "f", "b")
+	}
 }
 
 func TestARowThatMovedWithinThePageIsShownOnceInItsNewPlace(t *testing.T) {

@@ -30,7 +30,10 @@ func (t *term) asksForClocks() bool {
 
 func (t *term) AwaitClocks(done func()) {
 	now := t.Now()
-	if !t.asksForClocks() || t.suffice(func(node api.NodeID) bool { return t.clocks.Fresh(node, now) }) {
+	fresh := func(node api.NodeID) bool { return t.clocks.Fresh(node, now) }
+	// A leader that has needed no other clocks has no rounds while it rests, and its cluster may have grown meanwhile.
+	outgrown := t.clocks.local && !t.isLocal()
+	if !t.asksForClocks() || !outgrown && t.suffice(fresh) {
 		done()
 	} else {
 		t.afterRound(done)
@@ -54,8 +57,7 @@ func (t *term) Elapsed(since *peerclock.Readings, until time.Duration) time.Dura
 // chooseOutsiders is called as a round begins.
 func (t *term) chooseOutsiders() {
 	c, set := &t.clocks, t.r.set
-	c.alone = t.majority(func(id api.ReplicaID) bool { return id == t.r.id })
-	c.local, c.outsiders = c.alone && !t.hasSourceElsewhere(), c.outsiders[:0]
+	c.alone, c.local, c.outsiders = t.isAlone(), t.isLocal(), c.outsiders[:0]
 	if !c.alone || c.local {
 		return
 	}
@@ -67,6 +69,12 @@ func (t *term) chooseOutsiders() {
 		}
 	}
 }
+
+func (t *term) isAlone() bool {
+	return t.majority(func(id api.ReplicaID) bool { return id == t.r.id })
+}
+
+func (t *term) isLocal() bool { return t.isAlone() && !t.hasSourceElsewhere() }
 
 func (t *term) hasSourceElsewhere() bool {
 	view := t.View()

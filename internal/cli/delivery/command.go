@@ -21,6 +21,9 @@ type command struct {
 // By default a shell reports only the last status of "a | b" or "a; b", so the line runs with errexit and pipefail.
 // Some systems' sh lacks the latter, and bash then takes its place. Without that too, the line may have no pipeline.
 func ToCommand(ctx context.Context, line string, stdout, stderr io.Writer) (Outlet, error) {
+	if err := checkLine(line); err != nil {
+		return nil, err
+	}
 	const pipefail = "set -o pipefail; "
 	for _, shell := range []string{"sh", "bash"} {
 		if exec.CommandContext(ctx, shell, "-ec", pipefail).Run() == nil {

@@ -72,6 +72,19 @@ func TestAPageIsSafeOnlyIfEveryStageOfItsCommandSucceeds(t *testing.T) {
 	}
 }
 
+func TestALineIsRefusedIfTheShellWouldPassOverAFailureInIt(t *testing.T) {
+	for line, want := range map[string]bool{
+		"a && b": true, "a; b && c": true, "awk '$1 && $2 { x; y }'; b": true, "if a && b; then c; fi; d": true, "a && b || true; c": true,
+		"while a && b; do c; done": true, "a 2>&1; b": true,
+		"a && b; c": false, "a && b\nc": false, "(a && b; c) | d": false, "{ a && b; }; c": false, "if a; then b && c; fi; d": false,
+		"while read x; do a && b; done": false, "a &": false, "a & wait": false, "a 'b": false,
+	} {
+		if _, err := ToCommand(t.Context(), line, nil, nil); (err == nil) != want {
+			t.Errorf("%q gets %v", line, err)
+		}
+	}
+}
+
 func TestAPipelineIsRefusedWhereNoShellReportsItsFailure(t *testing.T) {
 	t.Setenv("PATH", t.TempDir())
 	for line, want := range map[string]bool{"a": true, "a || b": true, "a | b": false} {

@@ -3,8 +3,10 @@ package client_test
 import (
 	"errors"
 	"iter"
+	"reflect"
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 )
 
@@ -46,5 +48,40 @@ func TestAScanOutlastsAMoveThatEndsTheWalkOfALocalIndex(t *testing.T) {
 	q.Inexact = true
 	if met, err := walk(table.Index("local").Query(ctx, q)); met != records+1 || err != nil {
 		t.Errorf("the inexact walk has %d rows, and %v", met, err)
+	}
+}
+
+func TestAScanOfASmallIndexGoesOnAfterAnyOfItsRows(t *testing.T) {
+	const records = 40
+	r, ctx := newRig(t, 1, 1), t.Context()
+	table := r.client.Table("orders")
+	r.must(nil, table.Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 3, Indexes: map[string]client.IndexSpec{
+		"by_merchant": {Partition: []string{"m"}, Sort: []string{"at"}, Shards: 2},
+	}}))
+	for id := range records {
+		r.must(table.Put(ctx, client.Fields{"id": id, "m": id % 5, "at": -id}))
+	}
+	index := table.Index("by_merchant")
+	r.await("the index has every row", func() bool {
+		page, _ := index.ScanPage(ctx, client.Scan{Inexact: true})
+		return len(page.Rows) == records
+	})
+	rowsAfter := func(after []byte) (rows [][]byte) {
+		req := &api.ScanRequest{Table: "orders", Index: "by_merchant", After: after}
+		for more := true; more; more = len(req.Cursor) > 0 {
+			page, err := r.client.Scan(ctx, req)
+			r.must(nil, err)
+			rows, req.After, req.Cursor = append(rows, page.Records...), nil, page.Cursor
+		}
+		return rows
+	}
+	whole := rowsAfter(nil)
+	if len(whole) != records {
+		t.Fatalf("the scan has %d rows", len(whole))
+	}
+	for i, row := range whole[:records-1] {
+		if rest := rowsAfter(row); !reflect.DeepEqual(rest, whole[i+1:]) {
+			t.Fatalf("after row %d come %d others, which are not the rest of the scan", i, len(rest))
+		}
 	}
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -34,6 +35,7 @@ func (s *scan) readSmallIndex(ctx context.Context) *api.ScanReply {
 	if err != nil {
 		return nil
 	}
+	try.inTableOrder = true
 	ended, err := try.step(ctx)
 	s.charged = try.charged // The table's page takes the place of this one.
 	if err != nil || !ended || try.page.LagMs == nil {
@@ -50,6 +52,9 @@ func (s *scan) readIndex(ctx context.Context) (spanEnded bool, _ error) {
 	}
 	// A record that has changed its value may be in the replies of two shards.
 	listed := make(map[string]bool, len(rows))
+	if s.inTableOrder {
+		s.sortAsInTable(rows)
+	}
 	for _, row := range rows {
 		if s.full() {
 			return false, nil
@@ -61,6 +66,16 @@ func (s *scan) readIndex(ctx context.Context) (spanEnded bool, _ error) {
 	}
 	s.at.after, s.page.StoppedEarly = horizon, horizon != nil && !s.full()
 	return horizon == nil, nil
+}
+
+// sortAsInTable puts an index's rows in the order in which a scan of its table meets them.
+func (s *scan) sortAsInTable(rows []scanRow) {
+	spanOf := func(row scanRow) uint64 {
+		return schema.ScanSpanAt(s.table, schema.RecordHash(s.table, s.order.RecordKey(row.key))).First
+	}
+	slices.SortStableFunc(rows, func(a, b scanRow) int {
+		return cmp.Or(cmp.Compare(spanOf(a), spanOf(b)), bytes.Compare(s.order.PlaceInTable(a.key), s.order.PlaceInTable(b.key)))
+	})
 }
 
 // readAmidMoves is readAtOnce, but lacks no row that moves from one shard to another.

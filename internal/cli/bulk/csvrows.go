@@ -74,8 +74,8 @@ func openRows(open func() (io.Reader, error), table *api.Table, options CSVOptio
 
 func (r *csvRows) chooseDialect(text *bufio.Reader, options CSVOptions) {
 	r.parser.FieldsPerRecord = -1
-	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text, len(options.Columns))
 	r.null, r.escaped = options.Null, options.Escapes != nil && *options.Escapes
+	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text, len(options.Columns), r.escaped)
 	if r.quoted = !r.escaped || r.parser.Comma != '\t'; options.Quotes != nil {
 		r.quoted = *options.Quotes
 	}
@@ -106,10 +106,11 @@ func (r *csvRows) setHeader(names []string, where string, table *api.Table) erro
 // separatorOf returns the comma, semicolon or tab that the first line has most of, outside of quotes.
 // It also reports whether a space follows each, which then belongs to no value.
 // If the user has named some columns, that line has values, in which commas are usual and tabs are not.
-func separatorOf(text *bufio.Reader, named int) (separator rune, spaced bool) {
+// A dump of one column shows no separator, and was written with tabs.
+func separatorOf(text *bufio.Reader, named int, escaped bool) (separator rune, spaced bool) {
 	start, _ := text.Peek(text.Size()) // Whoever reads on meets the error again.
 	first, _, _ := bytes.Cut(bytes.TrimLeft(start, " \r\n"), []byte("\n"))
-	if named == 1 || named > 1 && bytes.ContainsRune(first, '\t') {
+	if named == 1 || named > 1 && bytes.ContainsRune(first, '\t') || escaped && !bytes.ContainsAny(first, ",;") {
 		return '\t', false
 	}
 	counts, beforeSpace, quoted := map[rune]int{}, map[rune]int{}, false

@@ -42,11 +42,12 @@ func (r *csvRows) isBare(next *row, i int) bool {
 // dumpSigns gathers what the rows of an input show of being a dump.
 type dumpSigns struct {
 	rows *csvRows
-	// escape is the first line with a backslash that a dump may have written, and ordinary says that there is one that none would.
-	escape   int64
-	ordinary bool
-	likeNull sightings
-	hasNulls bool
+	// dumped counts the rows whose backslashes could all be escapes, of which escape is the first line. ordinary counts those with
+	// one that no dump would have. A few such rows prove nothing, since a dump may have been edited.
+	escape           int64
+	dumped, ordinary int
+	likeNull         sightings
+	hasNulls         bool
 	// quote is the first line of a dump with a cell that begins with one.
 	quote int64
 }
@@ -60,26 +61,35 @@ func (d *dumpSigns) see(r row) {
 			d.quote = cmp.Or(d.quote, r.line)
 		}
 	}
-	if d.ordinary || strings.TrimSpace(r.text) == endOfCopy {
+	if strings.TrimSpace(r.text) == endOfCopy {
 		return
 	}
+	escaped := false
 	for _, rest, _ := strings.Cut(r.text, `\`); rest != ""; _, rest, _ = strings.Cut(rest[1:], `\`) {
 		if _, known := unescape(rest[0], byte(d.rows.parser.Comma)); known {
-			d.escape = cmp.Or(d.escape, r.line)
+			escaped = true
 		} else if rest[0] != 'N' {
-			d.ordinary = true
+			d.ordinary++
+			return
 		}
+	}
+	if escaped {
+		d.escape, d.dumped = cmp.Or(d.escape, r.line), d.dumped+1
 	}
 }
 
 // settle refuses an input that has two readings.
 func (d *dumpSigns) settle(options CSVOptions) error {
 	switch null := d.likeNull; {
-	case options.Escapes == nil && d.escape != 0 && !d.ordinary:
+	case options.Escapes == nil && d.dumped > d.ordinary:
 		return fmt.Errorf("line %d can be read in two ways: %s; if it is an ordinary character, add --escapes=false", d.escape, escapesAdvice)
 	case null.count > 0 && !d.hasNulls:
-		const text = "line %d has %s, which can be read in two ways: add --null '%[2]s' if it stands for no value, or --null '' if it is text"
-		return fmt.Errorf(text, null.line, null.first)
+		const text = "line %d has %s, which can be read in two ways: add --null '%[2]s' if it stands for no value, or --null '%[3]s' if it is text"
+		other := ""
+		if d.rows.escaped { // An empty cell is empty text there, and must stay so.
+			other = escapedNull
+		}
+		return fmt.Errorf(text, null.line, null.first, other)
 	case options.Quotes == nil && d.quote != 0 && !d.rows.quoted:
 		return fmt.Errorf(twoReadingsOfQuotes, d.quote)
 	}

@@ -44,8 +44,11 @@ func (r *csvRows) readEscaped() (row, error) {
 	}
 	r.lineEnd = cmp.Or(r.lineEnd, "\n")
 	rest, ended := strings.CutSuffix(next.text, r.lineEnd)
-	if !ended {
-		rest = strings.TrimSuffix(rest, "\n")
+	if bare, fed := strings.CutSuffix(rest, "\n"); !ended && fed {
+		if rest = bare; rest != "" && rest != endOfCopy {
+			const text = "line %d ends in LF and the first row in CR LF, so a CR may be part of a value or not; write those that are as \\r"
+			return row{}, fmt.Errorf(text, next.line)
+		}
 	}
 	for more := rest != endOfCopy; more; {
 		cell, size, err := r.escapedCell(rest)

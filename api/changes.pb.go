@@ -301,6 +301,8 @@ type ChangesReply struct {
 	Pasts []uint32 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	// Some shard's changes of one commit time have come only in part so far, because of `max_reply_bytes`.
 	InTransaction bool `protobuf:"varint,9,opt,name=in_transaction,json=inTransaction,proto3" json:"in_transaction,omitempty"`
+	// For a backup, from format 6 on: a digest that changes whenever one of the shards may have lost writes. It is never 0.
+	Eras          uint64 `protobuf:"varint,10,opt,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *ChangesReply) GetInTransaction() bool {
 		return x.InTransaction
 	}
 	return false
+}
+
+func (x *ChangesReply) GetEras() uint64 {
+	if x != nil {
+		return x.Eras
+	}
+	return 0
 }
 
 // ChangeRank is a change's place in one order of all of a table's changes.
@@ -817,7 +826,9 @@ type ShardChangesReply struct {
 	// With a first position: the shard has deleted no later change than this, but for those that changed nothing.
 	Trimmed *ChangeRank `protobuf:"bytes,6,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// As in ChangesReply.
-	Pasts         []uint32 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	Pasts []uint32 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	// For a backup, from format 6 on: how many eras the shard's hashes have had, with the first.
+	Eras          uint32 `protobuf:"varint,8,opt,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +910,13 @@ func (x *ShardChangesReply) GetPasts() []uint32 {
 		return x.Pasts
 	}
 	return nil
+}
+
+func (x *ShardChangesReply) GetEras() uint32 {
+	if x != nil {
+		return x.Eras
+	}
+	return 0
 }
 
 // Progress is how far a consumer or a backup has said that it is. It is only for people, and holds nothing back.
@@ -1073,7 +1091,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xac\x02\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xc0\x02\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1084,7 +1102,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\x123\n" +
 	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
 	"\x05pasts\x18\b \x03(\rR\x05pasts\x12%\n" +
-	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\"7\n" +
+	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\x12\x12\n" +
+	"\x04eras\x18\n" +
+	" \x01(\x04R\x04eras\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -1117,7 +1137,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
 	"\x06backup\x18\a \x01(\bR\x06backup\x12\x1e\n" +
 	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x86\x02\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x9a\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1126,7 +1146,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\a \x03(\rR\x05pasts\"\x9b\x01\n" +
+	"\x05pasts\x18\a \x03(\rR\x05pasts\x12\x12\n" +
+	"\x04eras\x18\b \x01(\rR\x04eras\"\x9b\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -84,6 +84,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r.NowUs = m.NowUs
 	r.Trimmed = m.Trimmed.CloneVT()
 	r.InTransaction = m.InTransaction
+	r.Eras = m.Eras
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -243,6 +244,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 	r.NowUs = m.NowUs
 	r.NextBytes = m.NextBytes
 	r.Trimmed = m.Trimmed.CloneVT()
+	r.Eras = m.Eras
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -448,6 +450,9 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 		}
 	}
 	if this.InTransaction != that.InTransaction {
+		return false
+	}
+	if this.Eras != that.Eras {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -670,6 +675,9 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Eras != that.Eras {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -947,6 +955,11 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Eras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.InTransaction {
 		i--
@@ -1424,6 +1437,11 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Eras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Pasts) > 0 {
 		var pksize2 int
 		for _, num := range m.Pasts {
@@ -1728,6 +1746,9 @@ func (m *ChangesReply) SizeVT() (n int) {
 	if m.InTransaction {
 		n += 2
 	}
+	if m.Eras != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Eras))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1907,6 +1928,9 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Eras != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Eras))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2783,6 +2807,25 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InTransaction = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			m.Eras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Eras |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3961,6 +4004,25 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pasts", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			m.Eras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Eras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -186,6 +186,9 @@ func (b *Backup) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, t := range b.tables {
+		t.erasBefore = t.eras()
+	}
 	if len(b.tables) == 0 {
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, b.client.Now().UnixMicro())
 	}

@@ -148,6 +148,7 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 		m.NewTables = new(b.newTables.Count)
 	}
 	for _, t := range b.tables {
+		t.NoteEras(t.erasBefore, t.eras(), cutUs)
 		if !topology.Dropped(t.listed) {
 			t.Extend(cutUs, t.definitions)
 			continue

@@ -92,6 +92,9 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		if t.definition, err = r.definitionOf(c, t.name); err != nil {
 			return nil, err
 		}
+		if err := c.CheckDoubts(r.atUs); err != nil && !r.At.IsZero() && !r.AcceptLostWrites {
+			return nil, err
+		}
 		unmatched = leaveOutIndexes(t.definition, unmatched)
 		r.warnOfLastWrites(c, m, view)
 		r.result.Tables = append(r.result.Tables, t.name)

@@ -45,6 +45,8 @@ type RestoreOptions struct {
 	// ResumeExpiry has records expire as they did at the moment.
 	ResumeExpiry bool
 	Definitions  Side
+	// AcceptLostWrites allows an At at which a table may have had writes that the cluster, and so the backup, has lost.
+	AcceptLostWrites bool
 	// WithoutIndexes names indexes that are not to be built, each as TABLE/INDEX with the table's name in the backup.
 	WithoutIndexes []string
 	// Workers is how many files are loaded at a time.

@@ -29,6 +29,8 @@ type table struct {
 	listed      *api.Table
 	definitions []archive.Dated
 	segments    []*segment
+	// erasBefore is the digest of its shards' eras from before the round chose its cut.
+	erasBefore uint64
 	// lost is why it has lost its place, or nil.
 	lost atomic.Pointer[error]
 }
@@ -39,6 +41,8 @@ type segment struct {
 	number           int
 	cursor           string
 	records, changes archive.Buffer
+	// eras is from its last page.
+	eras uint64
 }
 
 func newTable(c *archive.Copy) *table {
@@ -47,6 +51,17 @@ func newTable(c *archive.Copy) *table {
 		t.segments = append(t.segments, &segment{number: i, cursor: cursor})
 	}
 	return t
+}
+
+// eras returns a digest that changes when a shard may have lost writes, or 0 before data format 6.
+func (t *table) eras() (digest uint64) {
+	for _, s := range t.segments {
+		if s.eras == 0 {
+			return 0
+		}
+		digest += s.eras
+	}
+	return digest
 }
 
 func (s *segment) size() int { return s.records.Size() + s.changes.Size() }
@@ -64,7 +79,7 @@ func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs 
 				s.changes.Add(c)
 			}
 		}
-		s.cursor, more = page.Cursor, page.InSnapshot || page.More && untilUs != 0
+		s.cursor, s.eras, more = page.Cursor, page.Eras, page.InSnapshot || page.More && untilUs != 0
 		b.mu.Lock()
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, page.NowUs)
 		b.mu.Unlock()

@@ -37,6 +37,8 @@ exits once they serve. None serves before every file has been checked. Run again
 		"have records expire as they did, which deletes those that have come due since")
 	flags.StringVar((*string)(&options.Definitions), "definitions", "",
 		"earlier or later: which definition a table gets if the backup cannot tell which it had at the moment")
+	flags.BoolVar(&options.AcceptLostWrites, "accept-lost-writes", false,
+		"restore --at a moment whose last writes the cluster may have lost before the backup read them")
 	flags.StringSliceVar(&options.WithoutIndexes, "without-index", nil, "do not build these indexes, each named as TABLE/INDEX")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		place, err := store.Open(*from)

@@ -2,13 +2,11 @@ package backup_test
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // The cluster is set back after a restore has counted its table's records.
@@ -38,9 +36,16 @@ func unreadLostWrites(r rig) {
 	moment := time.Now()
 	putBack()
 	r.check(errors.Join(err, b.Cut(r.Context())))
-	var broken error
-	if r.restore(p.place, backup.RestoreOptions{At: moment, Tables: []string{"accounts"}, As: "again"}) == nil && r.read("again")[500].ID == 0 {
-		broken = fmt.Errorf("the restore of %v lacks the write", moment)
-	}
-	xfail.Known(r, "a backup does not notice a set-back that loses only writes that it had not read", broken)
+	lost := backup.RestoreOptions{At: moment, Tables: []string{"accounts"}, As: "again"}
+	r.refused(r.restore(p.place, lost), "--accept-lost-writes")
+	lost.AcceptLostWrites = true
+	r.check(r.restore(p.place, lost))
+	r.has("again", p.had[0])
+
+	// Neither the next cut nor a split is in doubt.
+	r.check(r.Table("accounts").Reshard(r.Context(), 7))
+	r.check(r.Table("accounts").AwaitResharded(r.Context(), nil))
+	moment = time.Now()
+	r.check(b.Cut(r.Context()))
+	r.check(r.restore(p.place, backup.RestoreOptions{At: moment, Tables: lost.Tables, As: "later"}))
 }

@@ -30,7 +30,8 @@ import (
 const (
 	manifestName = "manifest.json"
 	// Version 0.1.0 takes only the first format. It would save a manifest of data format 5 without the parts that it does not know.
-	firstFormat, datedFormat = 1, 2
+	// For the same reason a manifest of data format 6 has the third.
+	firstFormat, datedFormat, erasFormat = 1, 2, 3
 	// A copy's files go into a list once the manifest has so many.
 	listedFiles = 256
 )
@@ -84,6 +85,10 @@ type Copy struct {
 	// Schemas has the table's definitions in their order. DefinedUs is the catalog's time of the last, if it gave one.
 	Schemas   []Schema `json:"schemas"`
 	DefinedUs int64    `json:"defined_us,omitempty"`
+	// Eras, unless 0, is the digest of the shards' eras from before its last cut. Doubts has the times in which that
+	// changed, so that the copy may lack writes which the cluster had for a while.
+	Eras   uint64 `json:"eras,omitempty"`
+	Doubts []Span `json:"doubts,omitempty"`
 	// Its files are those in the Lists, and then the Files.
 	Lists []File `json:"lists,omitempty"`
 	Files []File `json:"files"`
@@ -168,7 +173,7 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 		return nil, damaged(s, manifestName, "its checksum is wrong")
 	}
 	m := &Manifest{stored: sealed}
-	if err := json.Unmarshal(body, m); err != nil || m.Format < firstFormat || m.Format > datedFormat || slices.Contains(m.Copies, nil) {
+	if err := json.Unmarshal(body, m); err != nil || m.Format < firstFormat || m.Format > erasFormat || slices.Contains(m.Copies, nil) {
 		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
 	}
 	if m.Format == firstFormat {
@@ -202,7 +207,10 @@ func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 		c.Lists, c.Files = append(c.Lists, list), nil
 	}
 	if m.NewTables != nil {
-		m.Format = datedFormat
+		m.Format = max(m.Format, datedFormat)
+	}
+	if slices.ContainsFunc(m.Copies, func(c *Copy) bool { return c.Eras != 0 }) {
+		m.Format = erasFormat
 	}
 	body, err := json.MarshalIndent(m, "", " ")
 	if err != nil {

@@ -26,9 +26,11 @@ func (f File) FoldsInto(atUs int64) bool { return f.LastUs <= atUs }
 func (m *Manifest) Prune(ctx context.Context, s store.Store, atUs int64, folds []Fold) error {
 	m.PrunedUs = max(m.PrunedUs, atUs)
 	m.Prunes++
-	m.Unseen = slices.DeleteFunc(m.Unseen, func(span Span) bool { return span.BeforeUs <= atUs })
+	pruned := func(span Span) bool { return span.BeforeUs <= atUs }
+	m.Unseen = slices.DeleteFunc(m.Unseen, pruned)
 	var kept []*Copy
 	for _, c := range m.Copies {
+		c.Doubts = slices.DeleteFunc(c.Doubts, pruned)
 		switch {
 		case c.ThroughUs >= atUs && c.FromUs < atUs:
 			if err := c.beginAt(ctx, s, atUs, folds); err != nil {

@@ -65,8 +65,9 @@ type part struct {
 	// failure is why its last call failed.
 	failure *api.Error
 	nextAt  time.Time
-	// pasts is from its last answer.
+	// pasts and eras are from its last answer.
 	pasts []uint32
+	eras  uint32
 }
 
 // NewReader checks a request. Call Bind next.
@@ -164,7 +165,7 @@ func (r *Reader) anyPart(is func(*part) bool) bool { return slices.ContainsFunc(
 func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p := c.part
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
-	p.pasts = reply.Pasts
+	p.pasts, p.eras = reply.Pasts, reply.Eras
 	if p.at.Next != nil {
 		dropBefore(p.at.Next, reply)
 	}
@@ -285,7 +286,7 @@ func (r *Reader) takeAnswer(p *part) {
 }
 
 func (r *Reader) finish(now time.Time) *api.ChangesReply {
-	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts()}
+	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts(), Eras: r.eras()}
 	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
 	if r.nowUs != 0 {
 		nowUs = r.nowUs + now.Sub(r.heardAt).Microseconds()

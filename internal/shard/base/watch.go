@@ -287,5 +287,8 @@ func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChanges
 	l := ws.leader
 	now, _ := l.term.SureTime() // A backup's next cut moves every shard on to this time.
 	reply.NowUs = max(now.UnixMicro(), l.state.Captured.TimeUs)
+	if req.GetChanges().Backup && l.hasFormat6() {
+		reply.Eras = uint32(l.eraCount()) + 1
+	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)
 }

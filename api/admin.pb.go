@@ -214,6 +214,8 @@ type AlterRequest struct {
 	//	*AlterRequest_CreateApiKey
 	//	*AlterRequest_RevokeApiKey
 	//	*AlterRequest_LimitApiKey
+	//	*AlterRequest_SuspendApiKeys
+	//	*AlterRequest_EnableApiKey
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
 	// Random, and the same for every try of one change, so that a late try
 	// cannot undo a later change. The node draws one if it is 0.
@@ -443,6 +445,24 @@ func (x *AlterRequest) GetLimitApiKey() *LimitAPIKey {
 	return nil
 }
 
+func (x *AlterRequest) GetSuspendApiKeys() bool {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SuspendApiKeys); ok {
+			return x.SuspendApiKeys
+		}
+	}
+	return false
+}
+
+func (x *AlterRequest) GetEnableApiKey() string {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_EnableApiKey); ok {
+			return x.EnableApiKey
+		}
+	}
+	return ""
+}
+
 func (x *AlterRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -579,6 +599,16 @@ type AlterRequest_LimitApiKey struct {
 	LimitApiKey *LimitAPIKey `protobuf:"bytes,13,opt,name=limit_api_key,json=limitApiKey,proto3,oneof"`
 }
 
+type AlterRequest_SuspendApiKeys struct {
+	// Has every node refuse all present keys until each is enabled, and waits as revoke_api_key does. A restored cluster does this itself.
+	SuspendApiKeys bool `protobuf:"varint,14,opt,name=suspend_api_keys,json=suspendApiKeys,proto3,oneof"`
+}
+
+type AlterRequest_EnableApiKey struct {
+	// Ends a key's suspension. Gives the nodes a few seconds to hear of it.
+	EnableApiKey string `protobuf:"bytes,15,opt,name=enable_api_key,json=enableApiKey,proto3,oneof"`
+}
+
 func (*AlterRequest_CreateTable) isAlterRequest_Change() {}
 
 func (*AlterRequest_DropTable) isAlterRequest_Change() {}
@@ -616,6 +646,10 @@ func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
 func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_LimitApiKey) isAlterRequest_Change() {}
+
+func (*AlterRequest_SuspendApiKeys) isAlterRequest_Change() {}
+
+func (*AlterRequest_EnableApiKey) isAlterRequest_Change() {}
 
 type CreateTable struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1802,8 +1836,8 @@ type RevocationLists struct {
 	InDoubt bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// A node gives the SHA-256 of its derivation key.
 	DerivationHash []byte `protobuf:"bytes,4,opt,name=derivation_hash,json=derivationHash,proto3" json:"derivation_hash,omitempty"`
-	// A node in doubt gives the ids of the API keys that it has, though its machine has noted their revocation.
-	RevivedKeys   []uint32 `protobuf:"varint,5,rep,packed,name=revived_keys,json=revivedKeys,proto3" json:"revived_keys,omitempty"`
+	// With in_doubt: only an operator, or a node that is not in doubt, can end it.
+	Restored      bool `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,11 +1900,11 @@ func (x *RevocationLists) GetDerivationHash() []byte {
 	return nil
 }
 
-func (x *RevocationLists) GetRevivedKeys() []uint32 {
+func (x *RevocationLists) GetRestored() bool {
 	if x != nil {
-		return x.RevivedKeys
+		return x.Restored
 	}
-	return nil
+	return false
 }
 
 type NewSecretRequest struct {
@@ -3075,7 +3109,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xfe\t\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd2\n" +
+	"\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3102,7 +3137,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12=\n" +
 	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12@\n" +
-	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12\x1d\n" +
+	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12*\n" +
+	"\x10suspend_api_keys\x18\x0e \x01(\bH\x00R\x0esuspendApiKeys\x12&\n" +
+	"\x0eenable_api_key\x18\x0f \x01(\tH\x00R\fenableApiKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12\x1d\n" +
@@ -3217,13 +3254,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
-	"\vUNINDEXABLE\x10\x03\"\xa6\x01\n" +
+	"\vUNINDEXABLE\x10\x03\"\xa5\x01\n" +
 	"\x0fRevocationLists\x12\x10\n" +
 	"\x03pem\x18\x01 \x01(\fR\x03pem\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x19\n" +
 	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\x12'\n" +
-	"\x0fderivation_hash\x18\x04 \x01(\fR\x0ederivationHash\x12!\n" +
-	"\frevived_keys\x18\x05 \x03(\rR\vrevivedKeys\"\x12\n" +
+	"\x0fderivation_hash\x18\x04 \x01(\fR\x0ederivationHash\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"\x12\n" +
 	"\x10NewSecretRequest\"<\n" +
 	"\x0eNewSecretReply\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x12\n" +
@@ -3520,6 +3557,8 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
 		(*AlterRequest_LimitApiKey)(nil),
+		(*AlterRequest_SuspendApiKeys)(nil),
+		(*AlterRequest_EnableApiKey)(nil),
 	}
 	file_api_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[14].OneofWrappers = []any{}

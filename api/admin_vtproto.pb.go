@@ -255,6 +255,24 @@ func (m *AlterRequest_LimitApiKey) CloneVT() isAlterRequest_Change {
 	return r
 }
 
+func (m *AlterRequest_SuspendApiKeys) CloneVT() isAlterRequest_Change {
+	if m == nil {
+		return (*AlterRequest_SuspendApiKeys)(nil)
+	}
+	r := new(AlterRequest_SuspendApiKeys)
+	r.SuspendApiKeys = m.SuspendApiKeys
+	return r
+}
+
+func (m *AlterRequest_EnableApiKey) CloneVT() isAlterRequest_Change {
+	if m == nil {
+		return (*AlterRequest_EnableApiKey)(nil)
+	}
+	r := new(AlterRequest_EnableApiKey)
+	r.EnableApiKey = m.EnableApiKey
+	return r
+}
+
 func (m *CreateTable) CloneVT() *CreateTable {
 	if m == nil {
 		return (*CreateTable)(nil)
@@ -656,6 +674,7 @@ func (m *RevocationLists) CloneVT() *RevocationLists {
 	r := new(RevocationLists)
 	r.Complete = m.Complete
 	r.InDoubt = m.InDoubt
+	r.Restored = m.Restored
 	if rhs := m.Pem; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -665,11 +684,6 @@ func (m *RevocationLists) CloneVT() *RevocationLists {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DerivationHash = tmpBytes
-	}
-	if rhs := m.RevivedKeys; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RevivedKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1478,6 +1492,40 @@ func (this *AlterRequest_LimitApiKey) EqualVT(thatIface isAlterRequest_Change) b
 	return true
 }
 
+func (this *AlterRequest_SuspendApiKeys) EqualVT(thatIface isAlterRequest_Change) bool {
+	that, ok := thatIface.(*AlterRequest_SuspendApiKeys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SuspendApiKeys != that.SuspendApiKeys {
+		return false
+	}
+	return true
+}
+
+func (this *AlterRequest_EnableApiKey) EqualVT(thatIface isAlterRequest_Change) bool {
+	that, ok := thatIface.(*AlterRequest_EnableApiKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.EnableApiKey != that.EnableApiKey {
+		return false
+	}
+	return true
+}
+
 func (this *AlterRequest_SetReplicas) EqualVT(thatIface isAlterRequest_Change) bool {
 	that, ok := thatIface.(*AlterRequest_SetReplicas)
 	if !ok {
@@ -2241,14 +2289,8 @@ func (this *RevocationLists) EqualVT(that *RevocationLists) bool {
 	if string(this.DerivationHash) != string(that.DerivationHash) {
 		return false
 	}
-	if len(this.RevivedKeys) != len(that.RevivedKeys) {
+	if this.Restored != that.Restored {
 		return false
-	}
-	for i, vx := range this.RevivedKeys {
-		vy := that.RevivedKeys[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3304,6 +3346,37 @@ func (m *AlterRequest_LimitApiKey) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0x6a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *AlterRequest_SuspendApiKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AlterRequest_SuspendApiKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.SuspendApiKeys {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x70
+	return len(dAtA) - i, nil
+}
+func (m *AlterRequest_EnableApiKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AlterRequest_EnableApiKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.EnableApiKey)
+	copy(dAtA[i:], m.EnableApiKey)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EnableApiKey)))
+	i--
+	dAtA[i] = 0x7a
 	return len(dAtA) - i, nil
 }
 func (m *AlterRequest_SetReplicas) MarshalToVT(dAtA []byte) (int, error) {
@@ -4564,25 +4637,15 @@ func (m *RevocationLists) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RevivedKeys) > 0 {
-		var pksize2 int
-		for _, num := range m.RevivedKeys {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.RevivedKeys {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+	if m.Restored {
 		i--
-		dAtA[i] = 0x2a
+		if m.Restored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.DerivationHash) > 0 {
 		i -= len(m.DerivationHash)
@@ -5979,6 +6042,25 @@ func (m *AlterRequest_LimitApiKey) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AlterRequest_SuspendApiKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
+func (m *AlterRequest_EnableApiKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.EnableApiKey)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *AlterRequest_SetReplicas) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6515,12 +6597,8 @@ func (m *RevocationLists) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.RevivedKeys) > 0 {
-		l = 0
-		for _, e := range m.RevivedKeys {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.Restored {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7695,6 +7773,63 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Change = &AlterRequest_LimitApiKey{LimitApiKey: v}
 			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendApiKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &AlterRequest_SuspendApiKeys{SuspendApiKeys: b}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableApiKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Change = &AlterRequest_EnableApiKey{EnableApiKey: stringValue}
 			iNdEx = postIndex
 		case 25:
 			if wireType != 2 {
@@ -11071,82 +11206,26 @@ func (m *RevocationLists) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DerivationHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 5:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.RevivedKeys = append(m.RevivedKeys, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.RevivedKeys) == 0 {
-					m.RevivedKeys = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.RevivedKeys = append(m.RevivedKeys, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RevivedKeys", wireType)
 			}
+			m.Restored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

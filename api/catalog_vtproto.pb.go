@@ -151,6 +151,7 @@ func (m *APIKey) CloneVT() *APIKey {
 	r.Name = m.Name
 	r.Expires = m.Expires
 	r.Rate = m.Rate
+	r.Suspended = m.Suspended
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1166,6 +1167,9 @@ func (this *APIKey) EqualVT(that *APIKey) bool {
 		return false
 	}
 	if this.Rate != that.Rate {
+		return false
+	}
+	if this.Suspended != that.Suspended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2742,6 +2746,18 @@ func (m *APIKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspended {
+		i--
+		if m.Suspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Rate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rate))
@@ -5086,6 +5102,9 @@ func (m *APIKey) SizeVT() (n int) {
 	if m.Rate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rate))
 	}
+	if m.Suspended {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6999,6 +7018,26 @@ func (m *APIKey) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,8 +15,8 @@ import (
 )
 
 func apiKeyCommand() *cobra.Command {
-	return group("api-key", "Create, list, limit and revoke API keys",
-		createAPIKeyCommand(), listAPIKeysCommand(), limitAPIKeyCommand(), revokeAPIKeyCommand(), awsAPIKeyCommand())
+	return group("api-key", "Create, list, limit, enable and revoke API keys",
+		createAPIKeyCommand(), listAPIKeysCommand(), limitAPIKeyCommand(), enableAPIKeysCommand(), revokeAPIKeyCommand(), awsAPIKeyCommand())
 }
 
 func createAPIKeyCommand() *cobra.Command {
@@ -108,9 +108,12 @@ func listAPIKeysCommand() *cobra.Command {
 				grants = append(grants, auth.FormatGrant(g))
 			}
 			expires, expired := auth.FormatExpiry(key), auth.Expired(key, time.Now())
-			keys = append(keys, map[string]any{"name": key.Name, "grants": grants, "expires": expires, "expired": expired, "rate": key.Rate})
+			keys = append(keys, map[string]any{"name": key.Name, "grants": grants, "expires": expires, "expired": expired,
+				"suspended": key.Suspended, "rate": key.Rate})
 			if expired {
 				expires += " (expired)"
+			} else if key.Suspended {
+				expires += " (suspended)"
 			}
 			rows = append(rows, []any{key.Name, list(grants), expires, new(keyRate(key.Rate))})
 		}
@@ -168,6 +171,25 @@ with a time to wait. ` + "`ledgerline top`" + ` shows how many calls each key ma
 	})
 }
 
+func enableAPIKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "enable NAME...",
+		Short: "Let in the API keys that a restore of all directories has suspended",
+		Long: `A restored cluster has forgotten the revocations since its backup. So it refuses
+every key until you name it here. Revoke the others.`,
+		Example: "  ledgerline api-key enable shop prometheus",
+		Args:    argsFrom(1, anyNumber),
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, names []string) error {
+		for _, name := range names {
+			if _, err := r.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_EnableApiKey{EnableApiKey: name}}); err != nil {
+				return err
+			}
+		}
+		return r.show(map[string]any{"enabled": names}, func() { r.say("Enabled: %s.", list(names)) })
+	})
+}
+
 func revokeAPIKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke NAME",
@@ -185,7 +207,7 @@ that has ca.key, copy those records there.`,
 		// A directory that cannot be written must not keep a leaked key alive.
 		if dir, _ := cmd.Flags().GetString("certs"); dir != "" {
 			if err := r.noteRevocation(ctx, dir, args[0]); err != nil {
-				fmt.Fprintf(r.notes, "Warning: revoke this key again if you restore all nodes' directories, since it could not be recorded: %v\n", err)
+				fmt.Fprintf(r.notes, "Warning: do not enable this key if you restore all nodes' directories, since it could not be recorded: %v\n", err)
 			}
 		}
 		return r.alter(ctx, revocationOf(args[0]), "Revoked API key %s.", args[0])

@@ -48,7 +48,23 @@ func (r *remote) repeatRevocations(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the nodes may not know of every revocation in %s: %w", certs.ListFile, err)
 	}
-	return nil
+	return r.checkSuspendedKeys(ctx)
+}
+
+// checkSuspendedKeys fails while some key awaits the operator's word, since its application is shut out meanwhile.
+func (r *remote) checkSuspendedKeys(ctx context.Context) error {
+	whole, err := r.Catalog(ctx)
+	var names []string
+	for _, key := range whole.GetApiKeys() {
+		if key.Suspended {
+			names = append(names, key.Name)
+		}
+	}
+	if len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("these API keys are suspended, since they may have been revoked after the backup of the nodes' directories: %s; "+
+		"run `ledgerline api-key enable` with those that are still good, and revoke the others", list(names))
 }
 
 func (r *remote) revokeKeysAgain(ctx context.Context) error {

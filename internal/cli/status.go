@@ -49,7 +49,7 @@ func statusCommand() *cobra.Command {
 			err = r.repeatRevocations(ctx)
 		}
 		if len(status.Problems) > 0 {
-			return errors.New("the cluster is not healthy")
+			return errors.Join(errors.New("the cluster is not healthy"), err)
 		}
 		return err
 	})

@@ -18,4 +18,14 @@ key that an admin asked to revoke is ever noted. If that machine is lost too, no
 **Test.** `TestRevocationsOutlastARestoreOfAllDirectories`, which had an expected failure.
 
 The test of the last fixes killed the node during the call. The retry found no key, so nothing was noted. A call is now noted before it is
-sent, and counts unless it is answered with the key still there (`TestARevocationIsNotedThoughItsNodeCrashes`).
+sent, and counts unless it is answered with the key still there.
+
+## The notes are gone
+
+They failed again, when a caller hung up during its revocation, and could never cover a restore to new machines. No record
+outside the cluster can be complete. So the check that ends the doubt now suspends every key in the catalog, waits until each
+node has saved that, and fails with the keys' names until each is enabled or revoked. That deleted the notes and their exchange.
+
+One new node that is cut off from its peers must not shut a running cluster's applications out. So the node suspends the keys
+only if every other member says that it was restored too. Revoking the unnamed keys at once was simpler, but a forgotten name
+could not be mended. `TestRevocationsOutlastARestoreOfAllDirectories` had this as an expected failure.

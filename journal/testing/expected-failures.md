@@ -24,14 +24,12 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
 | An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
-| A backup does not notice a set-back | `TestDoubts`, case "unread lost writes" | |
 
 ## Security
 
 | Entry | Test | Not shown |
 |---|---|---|
 | A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother` | API keys and admins' certificates |
-| A restore revives a key | `TestRevocationsOutlastARestoreOfAllDirectories` | |
 | A node of format 3 takes a give-up | `TestANodeOfFormat3TakesNoGiveUpUnderARevokedCertificate` | |
 | A node's certificate forges writes | `TestANodesCertificateAloneMakesNoWrite`* | |
 | The audit log is not replicated | `TestTheAuditLogOutlastsTheNodeThatTookAChange`* | |

@@ -2,11 +2,7 @@ package process
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
 	"encoding/pem"
-	"errors"
-	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -19,7 +15,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (s *secured) codeOfKey(node int, key string) int {
@@ -32,7 +27,7 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	s, _ := startApart(t, local.Config{})
 	alice, serial := s.newAdmin(t, "alice")
 	operator, backups := s.copyAuthority(t), t.TempDir()
-	lent, unnoted := s.cli(t, "api-key", "create", "lent", "*:read"), s.cli(t, "api-key", "create", "unnoted", "*:read")
+	lent := s.cli(t, "api-key", "create", "lent", "*:read")
 	leaked, good := s.cli(t, "api-key", "create", "leaked", "*:admin"), s.cli(t, "api-key", "create", "good", "*:read")
 	for i := range s.Nodes() {
 		eventually(t, "the keys to work", func() bool { return s.codeOfKey(i, good) == http.StatusOK })
@@ -47,7 +42,6 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	}
 	_, err := s.client(t, leaked).Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "lent"}})
 	must(t, err)
-	s.revokeAtAMachineThatIsLost(t, leaked, "unnoted", unnoted)
 	s.cli(t, "api-key", "revoke", "leaked", "--certs", operator)
 	s.cli(t, "certs", "revoke", serial, "--certs", operator)
 
@@ -65,12 +59,19 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 		}
 	}
 	// The revoked admin must not be able to end the doubt.
-	eventually(t, "the restored cluster to be healthy", func() bool {
+	eventually(t, "the check to list the keys", func() bool {
 		staysRevoked()
 		_ = run(t, s.command(t, "status", "--check", "--timeout", "1s", "--certs", filepath.Join(s.CertsDir(), "admins", "alice"))...).wait()
 		staysRevoked()
-		return run(t, s.command(t, "status", "--check", "--certs", operator)...).wait() == nil
+		check := run(t, s.command(t, "status", "--check", "--certs", operator)...)
+		return check.wait() != nil && strings.Contains(check.output.String(), "directories: lent, good;")
 	})
+	for i := range s.Nodes() {
+		if s.codeOfKey(i, good) == http.StatusOK || s.codeOfKey(i, lent) == http.StatusOK {
+			t.Fatalf("node %d accepts a key that nobody has enabled", i)
+		}
+	}
+	s.cli(t, "api-key", "enable", "good")
 	for i := range s.Nodes() {
 		eventually(t, "the good key to work", func() bool { return s.codeOfKey(i, good) == http.StatusOK })
 	}
@@ -78,28 +79,10 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	if s.codeOfKey(0, lent) != http.StatusUnauthorized {
 		t.Error("the key that a program revoked is not denied")
 	}
-	var revived error
-	if s.codeOfKey(0, unnoted) != http.StatusUnauthorized {
-		revived = errors.New("it is not denied")
-	}
-	xfail.Known(t, "a restore to new machines revives a key that a program revoked", revived)
-}
-
-// revokeAtAMachineThatIsLost revokes a key by the API, and removes the machine's notes of that.
-func (s *secured) revokeAtAMachineThatIsLost(t *testing.T, admin, name, secret string) {
-	c := s.client(t, admin)
-	before, err := c.Catalog(t.Context())
-	must(t, err)
-	_, err = c.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: name}})
-	must(t, err)
-	state := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(os.Getenv("HOME"), ".local", "state"))
-	for _, key := range before.ApiKeys {
-		if key.Name == name {
-			note := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, before.Cluster, key.Id, auth.Hash(secret))))
-			must(t, os.Remove(filepath.Join(state, "ledgerline-revoked", note)))
-			must(t, os.Remove(filepath.Join(state, "ledgerline-revoked", note+"-begun")))
-		}
-	}
+	s.cli(t, "api-key", "revoke", "lent")
+	eventually(t, "the restored cluster to be healthy", func() bool {
+		return run(t, s.command(t, "status", "--check", "--certs", operator)...).wait() == nil
+	})
 }
 
 func TestARestoredClusterWithAProblemLetsItsKeysInAgain(t *testing.T) {
@@ -117,7 +100,8 @@ func TestARestoredClusterWithAProblemLetsItsKeysInAgain(t *testing.T) {
 	run(t, localtest.Binary(t), "adopt", dir).succeeds(t)
 	restart(t, s.Cluster, 0)
 	eventually(t, "the key to work in an unhealthy cluster", func() bool {
-		return run(t, s.command(t, "status", "--check", "--certs", operator)...).wait() != nil && s.codeOfKey(0, key) == http.StatusOK
+		return run(t, s.command(t, "status", "--check", "--certs", operator)...).wait() != nil &&
+			run(t, s.command(t, "api-key", "enable", "good")...).wait() == nil && s.codeOfKey(0, key) == http.StatusOK
 	})
 }
 

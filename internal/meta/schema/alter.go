@@ -38,7 +38,8 @@ func CheckAlter(req *api.AlterRequest) (err error) {
 		}
 	}
 	return checkLengths(req.GetDropTable(), req.GetSetReplicas().GetTable(), req.GetDrainNode(), req.GetUndrainNode(),
-		req.GetCreateApiKey().GetName(), req.GetLimitApiKey().GetName(), req.GetRevokeApiKey(), req.GetFinishRestore().GetTable())
+		req.GetCreateApiKey().GetName(), req.GetLimitApiKey().GetName(), req.GetRevokeApiKey(), req.GetEnableApiKey(),
+		req.GetFinishRestore().GetTable())
 }
 
 func checkSetLabels(change *api.SetLabels) error {

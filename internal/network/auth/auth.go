@@ -66,6 +66,9 @@ func (c Caller) Rights(view *topology.View) (Rights, *api.Error) {
 	if key == nil {
 		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key is unknown, or has been revoked")
 	}
+	if key.Suspended {
+		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key is suspended since the cluster was restored, until an operator runs `ledgerline api-key enable`")
+	}
 	// A key that never expires costs its calls no look at the clock.
 	if key.Expires != 0 && Expired(key, time.Now()) {
 		return nil, api.Errorf(api.Error_UNAUTHENTICATED, "this API key expired at %s", FormatExpiry(key))

@@ -69,6 +69,8 @@ func (h *Host) Judge(req *wire.Request) *api.Error {
 	case h.View().APIKey(uint32(account)) == nil:
 		// One of the two nodes is behind, and soon will not be.
 		return api.Errorf(api.Error_UNAVAILABLE, "node %d does not know this API key, which is either new or revoked", h.cfg.Node)
+	case h.View().APIKey(uint32(account)).GetSuspended():
+		return api.Errorf(api.Error_UNAVAILABLE, "node %d has this API key as suspended", h.cfg.Node)
 	case auth.Expired(h.View().APIKey(uint32(account)), h.cfg.Clock.Wall()):
 		return api.Errorf(api.Error_UNAUTHENTICATED, "this API key has expired")
 	case h.laterView() != nil:

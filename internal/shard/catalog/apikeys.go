@@ -29,7 +29,7 @@ func (l *leader) createAPIKey(e *edit, key *api.APIKey) *api.Error {
 	}
 	e.last.ApiKey++
 	key = key.CloneVT()
-	key.Id = e.last.ApiKey
+	key.Id, key.Suspended = e.last.ApiKey, false
 	e.apiKeys[key.Id] = key
 	l.term.Log().Info("API key created", "name", key.Name)
 	return nil
@@ -57,6 +57,30 @@ func (l *leader) revokeAPIKey(e *edit, name string, outcome *wire.AlterOutcome) 
 	return nil
 }
 
+func (l *leader) suspendAPIKeys(e *edit, meant bool, outcome *wire.AlterOutcome) *api.Error {
+	if !meant {
+		return api.Errorf(api.Error_INVALID, "suspend_api_keys must be true; enable_api_key ends a suspension")
+	}
+	for _, key := range l.ahead.APIKeys() {
+		key = key.CloneVT()
+		key.Suspended = true
+		e.apiKeys[key.Id], outcome.Version = key, e.version
+	}
+	l.term.Log().Info("API keys suspended", "count", len(l.ahead.APIKeys()))
+	return nil
+}
+
+func (l *leader) enableAPIKey(e *edit, name string) *api.Error {
+	key := apiKeyNamed(l.ahead, name).CloneVT()
+	if key == nil {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", name)
+	}
+	key.Suspended = false
+	e.apiKeys[key.Id] = key
+	l.term.Log().Info("API key enabled", "name", name)
+	return nil
+}
+
 // refuseRevoked judges a change's credentials again as it is decided. The node that let it in may have been cut off, or
 // the change may have waited, and one change is enough for a thief to make a key of its own.
 func (l *leader) refuseRevoked(r *shard.Request) bool {
@@ -64,6 +88,8 @@ func (l *leader) refuseRevoked(r *shard.Request) bool {
 	switch {
 	case account.IsKey() && l.ahead.APIKey(uint32(r.Account)) == nil:
 		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "this API key has been revoked"))
+	case account.IsKey() && l.ahead.APIKey(uint32(r.Account)).Suspended:
+		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "this API key is suspended"))
 	case revoked != nil && revoked(account):
 		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "this certificate has been revoked"))
 	default:
@@ -75,7 +101,7 @@ func (l *leader) refuseRevoked(r *shard.Request) bool {
 // unfinishedRevocation returns nil once no node can accept a key that a version
 // of the catalog lacks, even after a restart. A node that is silent may only be
 // cut off, so it counts, unless it is out of use and has stopped taking keys by itself (agent/keys.go).
-func (l *leader) unfinishedRevocation(name string, version uint64) *api.Error {
+func (l *leader) unfinishedRevocation(done string, version uint64) *api.Error {
 	var unaware, drained []string
 	view := l.machine.view
 	for _, n := range view.Nodes() {
@@ -93,7 +119,7 @@ func (l *leader) unfinishedRevocation(name string, version uint64) *api.Error {
 	if len(drained) > 0 {
 		advice = fmt.Sprintf("; the drain of %s has not got there either, so start that once, or give it up if its machine is dead", listOf("node", drained))
 	}
-	return underWay("the catalog has no API key %q any more, but %s may accept it until the news gets there; all other nodes refuse it%s", name, listOf("node", unaware), advice)
+	return underWay("the catalog %s, but %s may accept it until the news gets there; all other nodes refuse it%s", done, listOf("node", unaware), advice)
 }
 
 // noteDrained logs which nodes know that they are drained, since a later leader may never hear from them.

@@ -66,7 +66,7 @@ type part struct {
 	failure *api.Error
 	nextAt  time.Time
 	// pasts and eras are from its last answer.
-	pasts []uint32
+	pasts []uint64
 	eras  uint32
 }
 

@@ -50,9 +50,6 @@ func (s *Server) endDoubt() error {
 // suspendRestoredKeys comes before an operator ends this node's doubt. One new node must not shut a running cluster's
 // applications out, so the keys are suspended only if every member says that it was restored too.
 func (a admin) suspendRestoredKeys(ctx context.Context, host Host) error {
-	if !a.inDoubt.Load() {
-		return nil
-	}
 	view := a.latestView(ctx, host)
 	members := slices.DeleteFunc(a.others(view), func(n *api.Node) bool { return n.GivenUp || !hearsOfRevocations(view, n.Id) })
 	if a.exchange(ctx, members, 2*surveyTimeout); !a.inDoubt.Load() {

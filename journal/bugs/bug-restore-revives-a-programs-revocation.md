@@ -29,3 +29,6 @@ node has saved that, and fails with the keys' names until each is enabled or rev
 One new node that is cut off from its peers must not shut a running cluster's applications out. So the node suspends the keys
 only if every other member says that it was restored too. Revoking the unnamed keys at once was simpler, but a forgotten name
 could not be mended. `TestRevocationsOutlastARestoreOfAllDirectories` had this as an expected failure.
+
+A review found a way round the suspension. Every check with the CA's key made its node vouch from then on, even a drained one. If that node still ran when the others
+were restored, it ended their doubt, and no key was suspended. Now only a node that was itself in doubt takes the operator's word (`TestADrainedNodeEndsNoRestoredNodesDoubt`).

@@ -85,6 +85,34 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	})
 }
 
+// The drained node runs throughout, and was once the one that an operator's check went to.
+func TestADrainedNodeEndsNoRestoredNodesDoubt(t *testing.T) {
+	t.Parallel()
+	s, _ := startApart(t, local.Config{Nodes: 4})
+	key, operator, backups := s.cli(t, "api-key", "create", "lent", "*:read"), s.copyAuthority(t), t.TempDir()
+	check := func(node int) *command {
+		return run(t, s.command(t, "status", "--check", "--certs", operator, "--addr", s.Addresses()[node])...)
+	}
+	s.cli(t, "drain", s.Nodes()[3].Name)
+	eventually(t, "the check to pass", func() bool { return check(3).wait() == nil })
+	for i := range 3 {
+		s.PowerOff(i)
+	}
+	for _, n := range s.Nodes()[:3] {
+		must(t, os.CopyFS(filepath.Join(backups, n.Name), os.DirFS(n.Dir)))
+		must(t, local.RestoreAsNewFiles(n.Dir, filepath.Join(backups, n.Name)))
+		run(t, localtest.Binary(t), "adopt", n.Dir).succeeds(t)
+	}
+	restart(t, s.Cluster, 0, 1, 2)
+	eventually(t, "the check to list the key", func() bool {
+		if s.codeOfKey(0, key) == http.StatusOK {
+			t.Fatal("a restored node accepts a key that nobody has enabled")
+		}
+		c := check(0)
+		return c.wait() != nil && strings.Contains(c.output.String(), "directories: lent;")
+	})
+}
+
 func TestARestoredClusterWithAProblemLetsItsKeysInAgain(t *testing.T) {
 	t.Parallel()
 	s, _ := startApart(t, local.Config{Nodes: 1})

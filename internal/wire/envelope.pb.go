@@ -86,7 +86,9 @@ type Frame struct {
 	Version    uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The sender was long absent, and may have been given up. It is sent at every data format, since nothing stores it
 	// and a program that does not know it skips it.
-	Absent        bool `protobuf:"varint,100,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,100,opt,name=absent,proto3" json:"absent,omitempty"`
+	// How far the sender has got, and has heard the receiver get (package rollback). It too is sent at every data format.
+	Stamps        []byte `protobuf:"bytes,101,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *Frame) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *Frame) GetStamps() []byte {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
 }
 
 // Envelope goes from one shard's replica to another's. Shard 0 is the node itself.
@@ -1830,13 +1839,14 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\x93\x01\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\xab\x01\n" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x1f\n" +
 	"\vcatalog_era\x18\x02 \x01(\x06R\n" +
 	"catalogEra\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06absent\x18d \x01(\bR\x06absent\"\x98\t\n" +
+	"\x06absent\x18d \x01(\bR\x06absent\x12\x16\n" +
+	"\x06stamps\x18e \x01(\fR\x06stamps\"\x98\t\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +

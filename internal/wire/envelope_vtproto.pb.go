@@ -36,6 +36,11 @@ func (m *Frame) CloneVT() *Frame {
 		}
 		r.Envelopes = tmpContainer
 	}
+	if rhs := m.Stamps; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stamps = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1046,6 +1051,9 @@ func (this *Frame) EqualVT(that *Frame) bool {
 		return false
 	}
 	if this.Absent != that.Absent {
+		return false
+	}
+	if string(this.Stamps) != string(that.Stamps) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3258,6 +3266,15 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Stamps) > 0 {
+		i -= len(m.Stamps)
+		copy(dAtA[i:], m.Stamps)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Stamps)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Absent {
 		i--
@@ -5513,6 +5530,10 @@ func (m *Frame) SizeVT() (n int) {
 	if m.Absent {
 		n += 3
 	}
+	l = len(m.Stamps)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6815,6 +6836,37 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamps", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamps = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,7 +75,7 @@ func (x DepositStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DepositStep_Kind.Descriptor instead.
 func (DepositStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
@@ -1631,7 +1631,9 @@ type NodeMeta struct {
 	// Those that it holds as a witness.
 	Deposits []*Deposit `protobuf:"bytes,186,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	// The peers that had left a deposit, with whichever witnesses, when they were last heard.
-	PlannedStops  []api.NodeID `protobuf:"varint,187,rep,packed,name=planned_stops,json=plannedStops,proto3" json:"planned_stops,omitempty"`
+	PlannedStops []api.NodeID `protobuf:"varint,187,rep,packed,name=planned_stops,json=plannedStops,proto3" json:"planned_stops,omitempty"`
+	// How far its partners had got, from data format 6 on.
+	Heard         []*HeardStamp `protobuf:"bytes,410,rep,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1759,75 @@ func (x *NodeMeta) GetPlannedStops() []api.NodeID {
 	return nil
 }
 
+func (x *NodeMeta) GetHeard() []*HeardStamp {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+// HeardStamp is the highest stamp that a node has had from another (package rollback).
+type HeardStamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  api.NodeID             `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Stamp []byte                 `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// How many frames it has taken from that node, in all runs of its incarnation.
+	Taken         uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeardStamp) Reset() {
+	*x = HeardStamp{}
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeardStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeardStamp) ProtoMessage() {}
+
+func (x *HeardStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeardStamp.ProtoReflect.Descriptor instead.
+func (*HeardStamp) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HeardStamp) GetNode() api.NodeID {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *HeardStamp) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *HeardStamp) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
 // Ticket says where a run has deposited its marker. See package deposit.
 type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1770,7 +1841,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1853,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1866,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ticket) GetRun() uint64 {
@@ -1829,7 +1900,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1912,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1925,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Receipt) GetWitness() api.NodeID {
@@ -1886,7 +1957,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1969,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1982,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Deposit) GetNode() api.NodeID {
@@ -1953,7 +2024,7 @@ type DepositStep struct {
 
 func (x *DepositStep) Reset() {
 	*x = DepositStep{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2036,7 @@ func (x *DepositStep) String() string {
 func (*DepositStep) ProtoMessage() {}
 
 func (x *DepositStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2049,7 @@ func (x *DepositStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositStep.ProtoReflect.Descriptor instead.
 func (*DepositStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DepositStep) GetKind() DepositStep_Kind {
@@ -2010,7 +2081,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2093,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2106,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -2081,7 +2152,7 @@ type CrashVector struct {
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[21]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2164,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[21]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2177,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -2166,7 +2237,7 @@ type RejoinQuery struct {
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[22]
+	mi := &file_internal_wire_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2249,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[22]
+	mi := &file_internal_wire_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2262,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -2291,7 +2362,7 @@ type RejoinAnswer struct {
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[23]
+	mi := &file_internal_wire_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2374,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[23]
+	mi := &file_internal_wire_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2387,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -2479,7 +2550,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[24]
+	mi := &file_internal_wire_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2562,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[24]
+	mi := &file_internal_wire_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2575,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -2584,7 +2655,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[25]
+	mi := &file_internal_wire_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2667,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[25]
+	mi := &file_internal_wire_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2680,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -2657,7 +2728,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[26]
+	mi := &file_internal_wire_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2740,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[26]
+	mi := &file_internal_wire_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2753,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -2765,7 +2836,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[27]
+	mi := &file_internal_wire_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2848,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[27]
+	mi := &file_internal_wire_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2861,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -3053,7 +3124,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\x93\x04\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc7\x04\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3071,7 +3142,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06ticket\x18\xb9\x01 \x01(\v2\x17.ledgerline.wire.TicketR\x06ticket\x125\n" +
 	"\bdeposits\x18\xba\x01 \x03(\v2\x18.ledgerline.wire.DepositR\bdeposits\x120\n" +
 	"\rplanned_stops\x18\xbb\x01 \x03(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\fplannedStops\"l\n" +
+	"\xca\xf3\x18\x06NodeIDR\fplannedStops\x122\n" +
+	"\x05heard\x18\x9a\x03 \x03(\v2\x1b.ledgerline.wire.HeardStampR\x05heard\"X\n" +
+	"\n" +
+	"HeardStamp\x12\x1e\n" +
+	"\x04node\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\fR\x05stamp\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\"l\n" +
 	"\x06Ticket\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\x06R\bclaimant\x124\n" +
@@ -3193,7 +3271,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(DepositStep_Kind)(0),   // 0: ledgerline.wire.DepositStep.Kind
 	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
@@ -3212,80 +3290,82 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Discard)(nil),         // 14: ledgerline.wire.Discard
 	(*Mend)(nil),            // 15: ledgerline.wire.Mend
 	(*NodeMeta)(nil),        // 16: ledgerline.wire.NodeMeta
-	(*Ticket)(nil),          // 17: ledgerline.wire.Ticket
-	(*Receipt)(nil),         // 18: ledgerline.wire.Receipt
-	(*Deposit)(nil),         // 19: ledgerline.wire.Deposit
-	(*DepositStep)(nil),     // 20: ledgerline.wire.DepositStep
-	(*Incarnation)(nil),     // 21: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 22: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 23: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 24: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 25: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 26: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 27: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 28: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 29: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 30: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 31: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 32: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 33: ledgerline.v1.Disk.State
+	(*HeardStamp)(nil),      // 17: ledgerline.wire.HeardStamp
+	(*Ticket)(nil),          // 18: ledgerline.wire.Ticket
+	(*Receipt)(nil),         // 19: ledgerline.wire.Receipt
+	(*Deposit)(nil),         // 20: ledgerline.wire.Deposit
+	(*DepositStep)(nil),     // 21: ledgerline.wire.DepositStep
+	(*Incarnation)(nil),     // 22: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 23: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 24: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 25: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 26: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 27: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 28: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 29: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 30: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 31: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 32: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 33: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 34: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	4,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	29, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	29, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	29, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	30, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	30, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	30, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
 	7,  // 5: ledgerline.wire.Group.restarts:type_name -> ledgerline.wire.Restart
-	21, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
+	22, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
 	7,  // 7: ledgerline.wire.Lineage.restarts:type_name -> ledgerline.wire.Restart
 	9,  // 8: ledgerline.wire.Lineage.informant:type_name -> ledgerline.wire.Informant
 	7,  // 9: ledgerline.wire.Lineage.told:type_name -> ledgerline.wire.Restart
 	8,  // 10: ledgerline.wire.Informant.lineage:type_name -> ledgerline.wire.Lineage
-	29, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	30, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	7,  // 12: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
 	6,  // 13: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	30, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	31, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	31, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	32, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	6,  // 16: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	21, // 17: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	22, // 17: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	7,  // 18: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
 	9,  // 19: ledgerline.wire.ReplicaMeta.informant:type_name -> ledgerline.wire.Informant
 	13, // 20: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	32, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	33, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
 	13, // 22: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	21, // 23: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
+	22, // 23: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
 	13, // 24: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
 	2,  // 25: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	21, // 26: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
-	17, // 27: ledgerline.wire.NodeMeta.ticket:type_name -> ledgerline.wire.Ticket
-	19, // 28: ledgerline.wire.NodeMeta.deposits:type_name -> ledgerline.wire.Deposit
-	18, // 29: ledgerline.wire.Ticket.receipts:type_name -> ledgerline.wire.Receipt
-	0,  // 30: ledgerline.wire.DepositStep.kind:type_name -> ledgerline.wire.DepositStep.Kind
-	19, // 31: ledgerline.wire.DepositStep.deposit:type_name -> ledgerline.wire.Deposit
-	21, // 32: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	32, // 33: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	8,  // 34: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
-	21, // 35: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	13, // 36: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	13, // 37: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
-	8,  // 38: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	32, // 39: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
-	21, // 40: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	6,  // 41: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	10, // 42: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	13, // 43: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	32, // 44: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	13, // 45: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	13, // 46: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	8,  // 47: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	26, // 48: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	33, // 49: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	22, // 26: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
+	18, // 27: ledgerline.wire.NodeMeta.ticket:type_name -> ledgerline.wire.Ticket
+	20, // 28: ledgerline.wire.NodeMeta.deposits:type_name -> ledgerline.wire.Deposit
+	17, // 29: ledgerline.wire.NodeMeta.heard:type_name -> ledgerline.wire.HeardStamp
+	19, // 30: ledgerline.wire.Ticket.receipts:type_name -> ledgerline.wire.Receipt
+	0,  // 31: ledgerline.wire.DepositStep.kind:type_name -> ledgerline.wire.DepositStep.Kind
+	20, // 32: ledgerline.wire.DepositStep.deposit:type_name -> ledgerline.wire.Deposit
+	22, // 33: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	33, // 34: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	8,  // 35: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	22, // 36: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 37: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	13, // 38: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
+	8,  // 39: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	33, // 40: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	22, // 41: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	6,  // 42: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	10, // 43: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	13, // 44: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	33, // 45: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	13, // 46: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	13, // 47: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	8,  // 48: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	27, // 49: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	34, // 50: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -3299,7 +3379,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

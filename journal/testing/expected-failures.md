@@ -14,7 +14,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Old snapshots become the cluster | `TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake` | |
 | A move leaves a directory without `disown` | `TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine`, `TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted`* | |
 | Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
-| A snapshot of a machine's memory | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
+| A snapshot of a machine's memory, with no better node in reach | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
 | `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
 
 ## Wrong answers

@@ -285,7 +285,7 @@ func TestAPairThatRunsOnlyBetweenTwoProbesOfAGiveUpServesNothing(t *testing.T) {
 	}
 }
 
-// A snapshot of a machine's memory has the marker, which then vouches for the old disk.
+// A snapshot of a machine's memory has the marker, which then vouches for the old disk. Here the only node that knows better is dead.
 func TestAMachineWhoseMemoryWasSetBackElectsNobody(t *testing.T) {
 	t.Parallel()
 	lossAfter := func(withMemory bool) (lost error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
+	"github.com/ledgerline/ledgerline/internal/replication/rollback"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -71,7 +72,7 @@ type batch struct {
 // makeRoom spares the lane a fresh allocation for each large frame, which must be zeroed and often paged in.
 func (d *batch) makeRoom(size int) {
 	const headerBytes = 1 + binary.MaxVarintLen64
-	needed := len(d.frame) + headerBytes + size + 3*headerBytes // The stamp follows.
+	needed := len(d.frame) + headerBytes + size + 4*headerBytes + rollback.Bytes // The stamps follow.
 	if needed <= keepBatchBytes || needed <= cap(d.frame) {
 		return
 	}

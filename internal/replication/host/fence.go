@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rollback"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -17,6 +18,9 @@ import (
 // sendFrame stamps a frame and sends it. It returns the buffer, which may have grown. Any goroutine may call it.
 func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration) []byte {
 	h := p.host
+	if h.rollbacks.noticed.Load() {
+		return frame
+	}
 	history := h.View().History()
 	if era := history.CatalogEra(); era != 0 {
 		frame = protowire.AppendFixed64(protowire.AppendTag(frame, 2, protowire.Fixed64Type), era)
@@ -25,6 +29,8 @@ func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration
 	if h.absences.Lasts() {
 		frame = protowire.AppendVarint(protowire.AppendTag(frame, 100, protowire.VarintType), 1)
 	}
+	frame = protowire.AppendVarint(protowire.AppendTag(frame, 101, protowire.BytesType), rollback.Bytes)
+	frame = h.rollbacks.Append(frame, to)
 	if h.links.Detoured(to) {
 		h.links.Send(to, frame, patience)
 	} else {
@@ -35,6 +41,10 @@ func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration
 
 // fence returns the envelopes of a peer's frame that may be heeded.
 func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
+	frame.Envelopes = h.checkStamps(from, frame)
+	if len(frame.Envelopes) == 0 {
+		return nil
+	}
 	if heeded := h.standing.Load().Heeded; heeded != nil && !heeded[from] {
 		return nil
 	}

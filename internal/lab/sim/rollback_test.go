@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+	"time"
+)
+
+// The leader shows the resumed machine that it was set back, and dies before it can send it the write again.
+func TestAMachineWhoseMemoryWasSetBackRecoversAsAfterAReboot(t *testing.T) {
+	t.Parallel()
+	for _, witnessRestarts := range []bool{false, true} {
+		w, id := worldWithOneShard(t, 3)
+		leader := w.truths[id].leader().machine
+		others := w.othersThan(leader)
+		resumed, behind := others[0], others[1]
+		resume := snapshotWithMemory(resumed)
+		behind.crash(false)
+		if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+			t.Fatal(err)
+		}
+		resume()
+		if w.sleep(2 * time.Second); witnessRestarts {
+			leader.crash(false)
+			leader.boot()
+		}
+		leader.parted = id
+		resumed.boot()
+		w.sleep(time.Second)
+		leader.crash(false)
+		behind.boot()
+		w.sleep(5 * time.Second)
+		if w.leadsAndAnswers(id, resumed, behind) {
+			w.fail("the pair serves without the write")
+		}
+		leader.parted = 0
+		leader.boot()
+		if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, leader, resumed, behind) {
+			w.fail("the shard does not serve again")
+		}
+	}
+}
+
+// The resumed machine meets the partner that is as far behind at once, and the one that knows better only a little later.
+func TestAMachineWhoseMemoryWasSetBackWaitsForAPartnerThatIsSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 3)
+	leader := w.truths[id].leader().machine
+	others := w.othersThan(leader)
+	resumed, behind := others[0], others[1]
+	resume := snapshotWithMemory(resumed)
+	behind.crash(false)
+	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+		t.Fatal(err)
+	}
+	resume()
+	mend := w.cutOffTogether(others)
+	resumed.boot()
+	behind.boot()
+	w.sleep(1800 * time.Millisecond)
+	if p := w.truths[id].leader(); p != nil && p.machine != leader {
+		w.fail("the pair serves without the write")
+	}
+	mend()
+	if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, leader, resumed, behind) {
+		w.fail("the shard does not serve again")
+	}
+}
+
+// snapshotWithMemory returns a function that stops a machine, and sets its disk and its marker back to this moment.
+func snapshotWithMemory(m *machine) (resume func()) {
+	// A marker must not be copied by assignment, but a hypervisor does just that.
+	live := reflect.ValueOf(m.marker).Elem()
+	disk, memory := m.copyDisk(), reflect.ValueOf(live.Interface())
+	return func() {
+		m.crash(true)
+		m.disk = disk
+		live.Set(memory)
+	}
+}

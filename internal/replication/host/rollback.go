@@ -1,0 +1,92 @@
+package host
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/replication/rollback"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// rollbacks is the node's part in the rule of package rollback.
+type rollbacks struct {
+	*rollback.Detector
+	// noticed cuts this run off from its peers for good.
+	noticed atomic.Bool
+}
+
+// detectRollbacks takes what the last run has stored, once this run's incarnation is settled.
+func (c *control) detectRollbacks(found *wire.NodeMeta) {
+	cfg := &c.host.cfg
+	c.host.rollbacks.Detector = rollback.New(rollback.Config{Incarnation: c.meta.Incarnation, Run: cfg.Run, Start: cfg.Logs.FoundEnd()})
+	c.meta.Heard = found.Heard
+	for _, heard := range found.Heard {
+		c.host.rollbacks.Recall(heard.Node, rollback.Record{Heard: heard.Stamp, Taken: heard.Taken})
+	}
+}
+
+// storeStamps stores what has been heard of each node that is or was a partner, so that it outlasts this process.
+func (c *control) storeStamps(done func()) {
+	if version.Lacks(c.savedFormat, version.Format6) {
+		c.storeMeta(done)
+		return
+	}
+	detector, records := c.host.rollbacks.Detector, map[api.NodeID]rollback.Record{}
+	for node := range c.partners {
+		records[node] = detector.Record(node)
+	}
+	for _, heard := range c.meta.Heard {
+		if c.View().Node(heard.Node) != nil {
+			records[heard.Node] = detector.Record(heard.Node)
+		}
+	}
+	c.meta.Heard = nil
+	for _, node := range slices.Sorted(maps.Keys(records)) {
+		c.meta.Heard = append(c.meta.Heard, &wire.HeardStamp{Node: node, Stamp: records[node].Heard, Taken: records[node].Taken})
+	}
+	c.storeMeta(func() {
+		for node, record := range records {
+			detector.Stored(node, record)
+		}
+		done()
+	})
+}
+
+func (c *control) partners(yield func(api.NodeID) bool) {
+	for node := range c.monitor.Peers {
+		if !yield(node) {
+			return
+		}
+	}
+}
+
+func (c *control) meetChallenges() { c.host.rollbacks.MeetChallenges(c.partners, c.Now()) }
+
+// checkStamps returns the envelopes of a frame that its stamps allow. If they show that this machine was set back,
+// the node starts again as after a reboot.
+func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
+	verdict := h.rollbacks.Take(from, frame.Stamps, h.cfg.Clock.Now())
+	// The replicas of an unproven disk take no part, and it needs its witnesses' answers to learn that it is old.
+	if verdict == rollback.SetBack && !h.control.deposits.unproven.Load() {
+		h.noteRollback(from)
+	}
+	switch {
+	case h.rollbacks.noticed.Load():
+		return nil
+	case verdict == rollback.Heed:
+		return frame.Envelopes
+	}
+	return withoutReplicasTalk(frame.Envelopes)
+}
+
+func (h *Host) noteRollback(shownBy api.NodeID) {
+	known := h.rollbacks.noticed.Swap(true)
+	if !known {
+		h.cfg.Marker.Forget()
+		h.cfg.Log.Warn("this machine has been set back to a snapshot, so the node starts again, and its replicas ask the others", "shown_by", shownBy)
+		h.control.lane.Post(h.cfg.Restart)
+	}
+}

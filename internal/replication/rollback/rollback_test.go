@@ -1,0 +1,159 @@
+package rollback
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// snapshot does what a hypervisor does.
+func (d *Detector) snapshot() *Detector {
+	c := New(d.cfg)
+	c.position.Store(d.position.Load())
+	c.takenInAll.Store(d.takenInAll.Load())
+	for id, p := range d.peers.Range {
+		p := p.(*peer)
+		c.peers.Store(id, &peer{taken: p.taken, stored: p.stored, challenges: p.challenges, heard: p.heard, other: p.other})
+	}
+	return c
+}
+
+// nodes are indexed by their ids.
+type nodes [3]*Detector
+
+func newNodes() (n *nodes) {
+	n = new(nodes)
+	for i := range n {
+		n[i] = New(Config{Incarnation: uint64(i + 1), Run: uint64(i + 1)})
+		n.sync(api.NodeID(i))
+	}
+	return n
+}
+
+func (n *nodes) sync(id api.NodeID) { n[id].Advance(n[id].position.Load() + 1) }
+
+func (n *nodes) send(from, to api.NodeID) bool { return n.verdict(from, to, 0) != SetBack }
+
+func (n *nodes) verdict(from, to api.NodeID, now time.Duration) Verdict {
+	return n[to].Take(from, n[from].Append(nil, to), now)
+}
+
+func (n *nodes) store(id api.NodeID) {
+	for other := range api.NodeID(len(n)) {
+		n[id].Stored(other, n[id].Record(other))
+	}
+}
+
+func (n *nodes) restart(id api.NodeID, run uint64) {
+	old := n[id]
+	n[id] = New(Config{Incarnation: old.cfg.Incarnation, Run: run, Start: old.position.Load()})
+	n[id].Advance(old.position.Load() + 1)
+	for other := range api.NodeID(len(n)) {
+		n[id].Recall(other, Record{old.Record(other).Heard, old.peer(other).stored})
+	}
+}
+
+func TestARollbackIsNoticed(t *testing.T) {
+	acknowledge := func(n *nodes) { n.send(1, 0); n.sync(0); n.send(0, 1) }
+	countOn := func(n *nodes) {
+		for range 100 {
+			n.sync(0)
+			n.send(0, 1)
+		}
+	}
+	for name, c := range map[string]struct{ lost, resumed func(*nodes) }{
+		"at once":                   {acknowledge, func(*nodes) {}},
+		"after it has counted on":   {acknowledge, countOn},
+		"after talk with a third":   {acknowledge, func(n *nodes) { n.send(2, 0); n.send(2, 0); countOn(n) }},
+		"by a peer that only hears": {func(n *nodes) { n.send(2, 0); n.sync(0); n.send(0, 1) }, countOn},
+		"by the next process":       {acknowledge, func(n *nodes) { n.restart(0, 7); countOn(n) }},
+		"by the next process, after the resumed one has counted on": {
+			func(n *nodes) { acknowledge(n); n.store(0); n.send(0, 1) },
+			func(n *nodes) { countOn(n); n.store(0); n.restart(0, 7); countOn(n) },
+		},
+		"if a later run is lost": {func(n *nodes) { n.restart(0, 7); n.send(0, 1) }, countOn},
+		"if a later run is lost, by the next process": {
+			func(n *nodes) { n.restart(0, 7); n.send(0, 1) },
+			func(n *nodes) { n.send(0, 1); n.restart(0, 8) },
+		},
+		"by a peer that restarted": {acknowledge, func(n *nodes) { n.restart(1, 7); countOn(n) }},
+	} {
+		n := newNodes()
+		acknowledge(n)
+		saved := n[0].snapshot()
+		c.lost(n)
+		n[0] = saved
+		if c.resumed(n); n.send(1, 0) {
+			t.Errorf("a rollback is not noticed %s", name)
+		}
+	}
+}
+
+func TestDelaysLossesAndRestartsRaiseNoAlarm(t *testing.T) {
+	type frame struct {
+		from, to api.NodeID
+		stamps   []byte
+	}
+	for seed := range uint64(200) {
+		r, n := rand.New(rand.NewPCG(seed, 0)), newNodes()
+		var sent []frame
+		for range 300 {
+			from := api.NodeID(r.IntN(3))
+			to := (from + 1 + api.NodeID(r.IntN(2))) % 3
+			sent = append(sent, frame{from, to, n[from].Append(nil, to)})
+			if f := sent[len(sent)-1-r.IntN(1+r.IntN(len(sent)))]; n[f.to].Take(f.from, f.stamps, 0) == SetBack {
+				t.Fatalf("seed %d: a false alarm at node %d", seed, f.to)
+			}
+			if r.IntN(10) == 0 {
+				n.store(to)
+			}
+			if n.sync(to); r.IntN(30) == 0 {
+				n.restart(from, r.Uint64())
+			}
+		}
+	}
+}
+
+func TestAfterASilenceANodeIsHeededOnceItsPartnersHaveAnswered(t *testing.T) {
+	n, now := newNodes(), time.Second
+	heeded := func() bool {
+		n[0].MeetChallenges(slices.Values([]api.NodeID{1, 2}), now)
+		return n.verdict(0, 1, now) == Heed
+	}
+	talkWith := func(peer api.NodeID) {
+		for range 2 {
+			n.verdict(0, peer, now)
+			n.verdict(peer, 0, now)
+		}
+	}
+	for _, when := range []string{"at the start", "after a silence"} {
+		buffered := n[2].Append(nil, 0)
+		talkWith(1)
+		if n[0].Take(2, buffered, now); heeded() {
+			t.Fatalf("%s it is heeded without a fresh answer from its other partner", when)
+		}
+		if talkWith(2); !heeded() {
+			t.Fatalf("%s it is not heeded although all have answered", when)
+		}
+		if now += SilenceBeforeChallenge - 1; !heeded() {
+			t.Fatal("a short silence brings a challenge")
+		}
+		now += SilenceBeforeChallenge
+	}
+	talkWith(1)
+	for due := now + Patience; now <= due; now += Patience / 4 {
+		if got := heeded(); got != (now == due) {
+			t.Fatalf("beside a dead partner, %v before its patience ends: heeded is %v", due-now, got)
+		}
+	}
+}
+
+func BenchmarkAFrame(b *testing.B) {
+	n, buffer := newNodes(), make([]byte, 0, Bytes)
+	for b.Loop() {
+		n[1].Take(0, n[0].Append(buffer, 1), 0)
+	}
+}

@@ -1,0 +1,47 @@
+# Noticing a machine that was resumed from a snapshot
+
+A snapshot with memory has the marker, which then vouches for the old disk. The node has forgotten writes that it
+acknowledged, and can elect a replica that lacks them too. The simulation showed that loss.
+
+| Option | Verdict |
+|---|---|
+| Watch for a jump of the clock | It may come after the vote, or never. |
+| Number the heartbeats, and compare at the handshake | The resumed process counts on, and passes the number (`rollback.pml -DNO_COUNT_OF_TAKEN`). A detour has no handshake, and the simulation has no transport. |
+| Draw a random number at each tick | A peer that hears the resumed process first overwrites the evidence. |
+| Count the frames taken from each peer, and have every frame echo the highest count | Chosen. The count cannot rise without a check, and one check in the host covers links, side links and detours. |
+
+The count lives in one process. For restarts on either side of the rollback, the stamp also has the log's position, which
+only grows within an incarnation. That was not enough: a resumed run syncs on, and its successor then finds a log that is long enough.
+So from data format 6 on, each probe of the disk stores the counts, and the stamp says how much of the count is stored. The
+probe also stores the partners' stamps, so a witness's own restart forgets at most its last second. The model found one more
+hole: the position of a lost later run was compared only while the echo named the present run. A frame grows by 103 bytes.
+
+## Meeting the wrong partner first
+
+The first frame of a peer that knows better stops the node. But it may first meet a partner that is as far behind.
+
+| Option | Verdict |
+|---|---|
+| Wait for every partner before each vote | Every failover would wait for the dead leader. |
+| The node waits when it sees a partner return | Its memory says that nobody has been away. And a resumed leader has by then sent entries under places that it has used before. |
+| The partner, which has noticed a silence, sends a challenge and heeds no replica of the node until that is met | Chosen. A partner that has heard the node throughout is itself a witness, so a failover waits for nothing. |
+
+A challenge is met by echoes of a stamp that was made after it came, since the snapshot may hold frames in its buffers
+(`rollback_challenge.pml -DNO_FRESH_ECHO`). That takes two or three heartbeats after a start, a pause or a cut. Beside a dead partner it takes 2 s.
+
+## What is left
+
+These look, to the nodes in reach, exactly like something after which a majority must serve.
+
+| History | The same as |
+|---|---|
+| No node that has heard the machine since its snapshot answers within 2 s. | A pause, and the death of those nodes |
+| A majority is resumed together, or the partner's clocks stood still meanwhile, so that it notices no silence. This lasts until a better node's first frame. | A third node whose frames are late, for which no write waits |
+
+These could be told apart in principle, at the price of a sync for each frame or a wait after each late heartbeat.
+
+- The partner's silence is shorter than a second, in which the machine ran on, was stopped and was resumed.
+- The lost time is shorter than the second between two probes, and a process restarts before the node hears its witness:
+  either the witness, or the resumed node after it has synced as much again.
+
+No test resumes a real process's memory. The package's tests copy a detector, and the simulation sets back a marker and a disk.

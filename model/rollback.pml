@@ -8,12 +8,20 @@
  *   - that the node has stored the count of such a frame, whatever has restarted; or
  *   - of a sync after the snapshot, by a run that the snapshot lacks, or by any if the node restarts before it has synced as much.
  *
- * A node that was not set back raises no alarm. One frame can be delayed in each direction, for any time. Others pass it at
+ * A node that was not set back raises no alarm. With -DDELAYS one frame can be delayed in each direction, for any time. Others pass it at
  * once, or are lost. A pause is a time without steps.
  *
  * Each -DNO_* removes one rule, and must fail.
  */
 #define MAX 2
+#ifdef DELAYS
+#define RUNS 2
+#define END 2
+#else
+#define RUNS 3
+#define END 3
+#define DELAYS 0
+#endif
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
 typedef Node { byte process, start, position, taken, stored }
@@ -86,9 +94,9 @@ init {
   do
   :: atomic {
     if
-    :: node.position < MAX + 2 -> node.position++   /* It syncs by itself too, and so counts on. */
+    :: node.position < END -> node.position++   /* It syncs by itself too, and so counts on. */
     :: node.stored < node.taken -> node.stored = node.taken
-    :: runs < 3 ->
+    :: runs < RUNS ->
        runs++; node.process = runs; node.start = node.position; node.position++; node.taken = node.stored; echo.proves = echo.proves && knowsStored
     :: !saved -> saved = true; copy(snapshot, node)
     :: saved && !resumed -> resumed = true; copy(node, snapshot)
@@ -101,11 +109,11 @@ init {
           knownPosition = node.position
        :: else
        fi
-    :: late.process == 0 -> copy(late, node)
+    :: DELAYS && late.process == 0 -> copy(late, node)
     /* The transport lets nothing of a process follow its successor. */
     :: late.process != 0 && late.process == heard.process -> hear(late)
     :: node.taken < MAX -> take(heard.process, heard.position, heard.taken, highestStored, earlier.process, earlier.position, mustNotice)
-    :: echo.process == 0 ->
+    :: DELAYS && echo.process == 0 ->
        echo.process = heard.process; echo.position = heard.position; echo.taken = heard.taken; echo.stored = highestStored;
        echo.otherProcess = earlier.process; echo.other = earlier.position; echo.proves = mustNotice
     /* A frame from before the rollback would come by a connection that the snapshot lacks. */

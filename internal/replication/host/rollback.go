@@ -55,8 +55,12 @@ func (c *control) storeStamps(done func()) {
 	})
 }
 
+// partners leaves out those that count as lost, since no shard waits for them.
 func (c *control) partners(yield func(api.NodeID) bool) {
 	for node := range c.monitor.Peers {
+		if n := c.View().Node(node); n.GetGivenUp() || n.GetState() == api.Node_REPLACED {
+			continue
+		}
 		if !yield(node) {
 			return
 		}

@@ -28,6 +28,7 @@ The first frame of a peer that knows better stops the node. But it may first mee
 
 A challenge is met by echoes of a stamp that was made after it came, since the snapshot may hold frames in its buffers
 (`rollback_challenge.pml -DNO_FRESH_ECHO`). That takes two or three heartbeats after a start, a pause or a cut. Beside a dead partner it takes 2 s.
+At first every peer was challenged. One that shares no shard never got the challenge, and a recovery waited for its answer for good.
 
 ## What is left
 
@@ -41,6 +42,7 @@ These look, to the nodes in reach, exactly like something after which a majority
 These could be told apart in principle, at the price of a sync for each frame or a wait after each late heartbeat.
 
 - The partner's silence is shorter than a second, in which the machine ran on, was stopped and was resumed.
+- A third node checks a row at a resumed leader, and has its term confirmed by the stale partner, in the moment before any witness's frame.
 - The lost time is shorter than the second between two probes, and a process restarts before the node hears its witness:
   either the witness, or the resumed node after it has synced as much again.
 

@@ -42,7 +42,7 @@ func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration
 // fence returns the envelopes of a peer's frame that may be heeded.
 func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	frame.Envelopes = h.checkStamps(from, frame)
-	if len(frame.Envelopes) == 0 {
+	if h.rollbacks.noticed.Load() {
 		return nil
 	}
 	if heeded := h.standing.Load().Heeded; heeded != nil && !heeded[from] {

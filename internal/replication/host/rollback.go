@@ -77,10 +77,7 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 	if verdict == rollback.SetBack && !h.control.deposits.unproven.Load() {
 		h.noteRollback(from)
 	}
-	switch {
-	case h.rollbacks.noticed.Load():
-		return nil
-	case verdict == rollback.Heed:
+	if verdict == rollback.Heed {
 		return frame.Envelopes
 	}
 	return withoutReplicasTalk(frame.Envelopes)

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -22,6 +23,7 @@ const (
 
 // challenges are those between the node and one peer, in both directions.
 type challenges struct {
+	watched bool
 	// silences counts those of the peer, whose last frame came at heardAt.
 	silences uint32
 	heardAt  time.Duration
@@ -34,8 +36,27 @@ type challenges struct {
 	echoed uint64
 }
 
-// challengeFor is never 0, which is what a peer says that has met none.
-func (d *Detector) challengeFor(p *peer) uint32 { return (uint32(d.cfg.Run)+p.silences)<<1 | 1 }
+// Watch says which peers share a shard with the node. They must be sorted. Only those are challenged: others send no
+// heartbeats, so their silence means nothing, and a challenge might never reach them.
+func (d *Detector) Watch(partners []api.NodeID) {
+	for _, node := range partners {
+		d.peer(node)
+	}
+	for node, value := range d.peers.Range {
+		p := value.(*peer)
+		p.mu.Lock()
+		_, p.watched = slices.BinarySearch(partners, node.(api.NodeID))
+		p.mu.Unlock()
+	}
+}
+
+// challengeFor returns 0 if there is none.
+func (d *Detector) challengeFor(p *peer) uint32 {
+	if !p.watched {
+		return 0
+	}
+	return (uint32(d.cfg.Run)+p.silences)<<1 | 1
+}
 
 func (c *challenges) noteFrame(now time.Duration) {
 	if c.heardAt != 0 && now-c.heardAt >= SilenceBeforeChallenge {

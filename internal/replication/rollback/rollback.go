@@ -130,7 +130,7 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 		p.echoed = max(p.echoed, echo.takenInAll)
 	}
 	d.noteChallenge(p, le.Uint32(rest[12:]), takenInAll, now)
-	if p.noteFrame(now); le.Uint32(rest[16:]) != d.challengeFor(p) {
+	if p.noteFrame(now); p.watched && le.Uint32(rest[16:]) != d.challengeFor(p) {
 		return Hold
 	}
 	return Heed

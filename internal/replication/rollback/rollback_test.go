@@ -119,6 +119,10 @@ func TestDelaysLossesAndRestartsRaiseNoAlarm(t *testing.T) {
 
 func TestAfterASilenceANodeIsHeededOnceItsPartnersHaveAnswered(t *testing.T) {
 	n, now := newNodes(), time.Second
+	if n.verdict(0, 1, now) != Heed {
+		t.Fatal("a node that shares no shard is challenged")
+	}
+	n[1].Watch([]api.NodeID{0})
 	heeded := func() bool {
 		n[0].MeetChallenges(slices.Values([]api.NodeID{1, 2}), now)
 		return n.verdict(0, 1, now) == Heed

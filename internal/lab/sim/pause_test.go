@@ -66,7 +66,9 @@ func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
 	if definition.Unique {
 		record = fields{} // A claim would have to wait for the leader.
 	}
-	w.newClient("writer").write(w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, record), func(r *api.WriteReply) { changed = r != nil })
+	change := w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, record)
+	change.IfAbsent = false // That is drawn at random, and the record exists.
+	w.newClient("writer").write(change, func(r *api.WriteReply) { changed = r != nil })
 	if w.await("the change", func() bool { return changed }); w.now >= resumeAt {
 		t.Fatal("the change waited for the pause")
 	}

@@ -549,3 +549,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Dumps of PostgreSQL and MySQL were misread](bug-dumps-were-misread.md)
 - [Clocks that jumped ahead expired live records](bug-clocks-that-jump-ahead.md)
 - [Conditions read a path in several ways](bug-conditions-read-a-path-in-two-ways.md)
+- [A pause that stopped a leader's clocks gave stale logins](paused-clocks.md)

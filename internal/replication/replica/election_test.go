@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,3 +26,28 @@ func TestAHandOverWaitsForAChangeOfTheGroupToBeSynced(t *testing.T) {
 		t.Errorf("the successor is in %v", state)
 	}
 }
+
+// The node's last run may have been of an older program, which made the replica too, promised its leader
+// not to vote, and was killed before its log was synced.
+func TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded(t *testing.T) {
+	g := foundedBy(t, 1, 2, 3)
+	answers := func() bool {
+		g.hears(raftpb.MsgVote, 2, 2)
+		for _, synced := range g.set.unsynced.calls {
+			synced()
+		}
+		return slices.ContainsFunc(g.node.sent, func(e *wire.Envelope) bool { return e.GetRaft().GetType() == uint32(raftpb.MsgVoteResp) })
+	}
+	g.set.Lane.Clock = clockAt(oldPromiseTime - 1)
+	if g.campaign(); g.raft.BasicStatus().RaftState != raft.StateFollower || answers() {
+		t.Fatal("it takes part in an election while it may be bound")
+	}
+	if g.set.Lane.Clock = clockAt(oldPromiseTime); !answers() {
+		t.Error("it does not vote once it is free")
+	}
+}
+
+type clockAt time.Duration
+
+func (c clockAt) Now() time.Duration { return time.Duration(c) }
+func (clockAt) Wall() time.Time      { return time.Time{} }

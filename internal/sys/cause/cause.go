@@ -150,7 +150,6 @@ const (
 	HandOverDiskFull
 	HandOverLaneBusy
 	HandOverPreferred
-	HandOverLeaseLost
 	HandOverRemoved
 	HandOverCheck
 	StepDownNoMajority
@@ -177,7 +176,6 @@ var leaderChangeTable = [leaderChanges]struct {
 	HandOverDiskFull:    {"disk_full", HandOver},
 	HandOverLaneBusy:    {"lane_busy", HandOver},
 	HandOverPreferred:   {"preferred", HandOver},
-	HandOverLeaseLost:   {"lease_lost", HandOver},
 	HandOverRemoved:     {"removed", HandOver},
 	HandOverCheck:       {"consistency_check", HandOver},
 	StepDownNoMajority:  {"no_majority", StepDown},

@@ -1,0 +1,27 @@
+# A pause that stopped a leader's clocks gave stale logins
+
+**The problem.** A hypervisor may pause a guest together with its monotonic and wall clocks. We paused the leader of a unique index so for four seconds, changed an email
+meanwhile, and had logins by the old email waiting in its sockets. It answered them from its entries. Two leases had run out, and nothing on that machine showed it:
+
+- its **leader lease** of 100 ms, by which it skipped the barrier's round ([leader-leases](../speed/leader-leases.md));
+- its **source lease** of 2 s, by which it trusts an unmarked entry. A round alone does not mend this one. If the followers cannot elect a successor, the paused leader
+  still leads when it resumes, though the source has waited out the lease and committed without a mark.
+
+The documents had stated this as an assumption. A pause is an ordinary operation, so it was a bug.
+
+**The fix.**
+- The leader lease is gone. Every barrier takes a round.
+- The answers to an index shard's rounds carry the followers' clocks. The leader notes the last readings when it sends a fetch, and a lease or a lag is as old as the fastest
+  clock of the majority that confirmed the query says (`meta/peerclock`). If only a minority was paused, one of those clocks has run.
+- A reading is used as it is. To add the time since it arrived would suppose that its clock had run meanwhile: `NO_PLAIN_READING` in `model/pause.pml` breaks the rule.
+- A page is read before its barrier, so it is timed again afterwards, and read again if a lease had ended.
+- Until the format has risen to 6, a replica that has just started still keeps out of elections for 125 ms, since an older program on its node may have promised that.
+
+**What its own test found.** `TestALeaderWhoseClocksHaveStoppedGoesByItsFollowers` failed twice at 3269d6b0.
+- *Pages.* The leader noticed the pause, and refused the page with "try again". A real client would have done so, but the leader has all that it needs, so now it reads the page again.
+- *Logins.* The test was wrong. It drew its change from the random workload, which gives one put in five `if_absent`, and this seed drew that for a record that exists.
+  So the change was refused before anything was tested. The test now clears that flag, and is otherwise as it was.
+
+**The deleted tests.** The four of package `lease`, `model/leader.pml`, ten planted bugs and two of the three tests in `promise_test.go` held rules of promises and leases that no
+longer exist. The third held the silence after a start, which remains during an upgrade, so `TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded` is back.
+The simulation now fails any barrier that passes without a round, which is stricter than `get-under-lease` and `coalesced-under-lease` were.

@@ -22,6 +22,17 @@ The documents had stated this as an assumption. A pause is an ordinary operation
 - *Logins.* The test was wrong. It drew its change from the random workload, which gives one put in five `if_absent`, and this seed drew that for a record that exists.
   So the change was refused before anything was tested. The test now clears that flag, and is otherwise as it was.
 
-**The deleted tests.** The four of package `lease`, `model/leader.pml`, ten planted bugs and two of the three tests in `promise_test.go` held rules of promises and leases that no
+**The deleted tests.** The four of package `lease`, `model/leader.pml`, eleven planted bugs and two of the three tests in `promise_test.go` held rules of promises and leases that no
 longer exist. The third held the silence after a start, which remains during an upgrade, so `TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded` is back.
 The simulation now fails any barrier that passes without a round, which is stricter than `get-under-lease` and `coalesced-under-lease` were.
+
+**What it costs.** `bench sweep --rates 12000,100000 --duration 12s --warmup 2s --audit=false` on 32 cores, three runs each in turn. The two commits also differ in other fixes.
+The host withheld over a fifth of the CPU in four of the six runs, which are void: their lookup p99s at 12,000 were 11 and 15 ms before, and 22 and 51 after, with floors of 11 to 19.
+That leaves one run each, and the host withheld 1.2% in the first. Waits are in milliseconds.
+
+| | Login p50 at 12,000 | Page p50 | The floor's p50 | Slower lookup's p99 | At 100,000 | Nodes' µs at 100,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before (2ef82303) | 0.35 | 0.40 | 0.41 | 1.02 | 2.6 | 145 |
+| After (4e834074) | 0.48 | 0.52 | 0.39 | 1.03 | 3.4 | 152 |
+
+So a lookup's median went from 0.8 to 1.3 times the bare round trip, which the void runs show too. Between real machines it pays one whole round trip more.

@@ -96,6 +96,8 @@ type ChangesRequest struct {
 	UntilUs int64 `protobuf:"varint,10,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	// For streams, and with a cursor: up to 1,000 commit times that it has reached. The page waits for every shard.
 	PastsAtUs []int64 `protobuf:"varint,11,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
+	// Those digests have up to twelve digits in place of four. From format 6 on.
+	LongPasts bool `protobuf:"varint,41,opt,name=long_pasts,json=longPasts,proto3" json:"long_pasts,omitempty"`
 	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
 	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
 	// Unless 0, a transaction's changes are divided among pages that take at most so many bytes, or 4 MiB if that is more.
@@ -212,6 +214,13 @@ func (x *ChangesRequest) GetPastsAtUs() []int64 {
 	return nil
 }
 
+func (x *ChangesRequest) GetLongPasts() bool {
+	if x != nil {
+		return x.LongPasts
+	}
+	return false
+}
+
 func (x *ChangesRequest) GetIgnoresUnchanged() bool {
 	if x != nil {
 		return x.IgnoresUnchanged
@@ -298,9 +307,11 @@ type ChangesReply struct {
 	// Only without a cursor: none of the shards has deleted a later change than this.
 	Trimmed *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// For each of `pasts_at_us`, a digest that changes if a shard is set back to before that time.
-	Pasts []uint32 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	Pasts []uint64 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	// Some shard's changes of one commit time have come only in part so far, because of `max_reply_bytes`.
 	InTransaction bool `protobuf:"varint,9,opt,name=in_transaction,json=inTransaction,proto3" json:"in_transaction,omitempty"`
+	// For a backup, from format 6 on: a digest that changes whenever one of the shards may have lost writes. It is never 0.
+	Eras          uint64 `protobuf:"varint,10,opt,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,7 +395,7 @@ func (x *ChangesReply) GetTrimmed() *ChangeRank {
 	return nil
 }
 
-func (x *ChangesReply) GetPasts() []uint32 {
+func (x *ChangesReply) GetPasts() []uint64 {
 	if x != nil {
 		return x.Pasts
 	}
@@ -396,6 +407,13 @@ func (x *ChangesReply) GetInTransaction() bool {
 		return x.InTransaction
 	}
 	return false
+}
+
+func (x *ChangesReply) GetEras() uint64 {
+	if x != nil {
+		return x.Eras
+	}
+	return 0
 }
 
 // ChangeRank is a change's place in one order of all of a table's changes.
@@ -706,6 +724,7 @@ type ShardChangesRequest struct {
 	Backup  bool  `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
 	// As in ChangesRequest.
 	PastsAtUs []int64 `protobuf:"varint,8,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
+	LongPasts bool    `protobuf:"varint,41,opt,name=long_pasts,json=longPasts,proto3" json:"long_pasts,omitempty"`
 	// The reader passes over changes that leave their record as it was, so its cursor outlasts those. From format 5 on.
 	IgnoresUnchanged bool `protobuf:"varint,40,opt,name=ignores_unchanged,json=ignoresUnchanged,proto3" json:"ignores_unchanged,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -798,6 +817,13 @@ func (x *ShardChangesRequest) GetPastsAtUs() []int64 {
 	return nil
 }
 
+func (x *ShardChangesRequest) GetLongPasts() bool {
+	if x != nil {
+		return x.LongPasts
+	}
+	return false
+}
+
 func (x *ShardChangesRequest) GetIgnoresUnchanged() bool {
 	if x != nil {
 		return x.IgnoresUnchanged
@@ -817,7 +843,9 @@ type ShardChangesReply struct {
 	// With a first position: the shard has deleted no later change than this, but for those that changed nothing.
 	Trimmed *ChangeRank `protobuf:"bytes,6,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// As in ChangesReply.
-	Pasts         []uint32 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	Pasts []uint64 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
+	// For a backup, from format 6 on: how many eras the shard's hashes have had, with the first.
+	Eras          uint32 `protobuf:"varint,8,opt,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,11 +922,18 @@ func (x *ShardChangesReply) GetTrimmed() *ChangeRank {
 	return nil
 }
 
-func (x *ShardChangesReply) GetPasts() []uint32 {
+func (x *ShardChangesReply) GetPasts() []uint64 {
 	if x != nil {
 		return x.Pasts
 	}
 	return nil
+}
+
+func (x *ShardChangesReply) GetEras() uint32 {
+	if x != nil {
+		return x.Eras
+	}
+	return 0
 }
 
 // Progress is how far a consumer or a backup has said that it is. It is only for people, and holds nothing back.
@@ -1049,7 +1084,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xe9\x03\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x88\x04\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -1062,7 +1097,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06backup\x18\t \x01(\v2\x19.ledgerline.v1.BackupReadR\x06backup\x12\x19\n" +
 	"\buntil_us\x18\n" +
 	" \x01(\x03R\auntilUs\x12\x1e\n" +
-	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\x12+\n" +
+	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\x12\x1d\n" +
+	"\n" +
+	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
 	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\x12&\n" +
 	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\"*\n" +
 	"\x05Start\x12\n" +
@@ -1073,7 +1110,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xac\x02\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xc0\x02\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1083,8 +1120,10 @@ const file_api_changes_proto_rawDesc = "" +
 	"inSnapshot\x12\x15\n" +
 	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\x123\n" +
 	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\b \x03(\rR\x05pasts\x12%\n" +
-	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\"7\n" +
+	"\x05pasts\x18\b \x03(\x04R\x05pasts\x12%\n" +
+	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\x12\x12\n" +
+	"\x04eras\x18\n" +
+	" \x01(\x04R\x04eras\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -1107,7 +1146,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x04next\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\x04next\"G\n" +
 	"\x10SnapshotPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xcd\x02\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xec\x02\n" +
 	"\x13ShardChangesRequest\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x04from\x129\n" +
 	"\x05start\x18\x02 \x01(\x0e2#.ledgerline.v1.ChangesRequest.StartR\x05start\x12\x14\n" +
@@ -1116,8 +1155,10 @@ const file_api_changes_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
 	"\x06backup\x18\a \x01(\bR\x06backup\x12\x1e\n" +
-	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x86\x02\n" +
+	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12\x1d\n" +
+	"\n" +
+	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x9a\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1126,7 +1167,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
-	"\x05pasts\x18\a \x03(\rR\x05pasts\"\x9b\x01\n" +
+	"\x05pasts\x18\a \x03(\x04R\x05pasts\x12\x12\n" +
+	"\x04eras\x18\b \x01(\rR\x04eras\"\x9b\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -36,6 +36,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.Consumer = m.Consumer
 	r.Backup = m.Backup.CloneVT()
 	r.UntilUs = m.UntilUs
+	r.LongPasts = m.LongPasts
 	r.IgnoresUnchanged = m.IgnoresUnchanged
 	r.MaxReplyBytes = m.MaxReplyBytes
 	if rhs := m.PastsAtUs; rhs != nil {
@@ -84,6 +85,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r.NowUs = m.NowUs
 	r.Trimmed = m.Trimmed.CloneVT()
 	r.InTransaction = m.InTransaction
+	r.Eras = m.Eras
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -92,7 +94,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 		r.Changes = tmpContainer
 	}
 	if rhs := m.Pasts; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Pasts = tmpContainer
 	}
@@ -216,6 +218,7 @@ func (m *ShardChangesRequest) CloneVT() *ShardChangesRequest {
 	r.WaitMs = m.WaitMs
 	r.UntilUs = m.UntilUs
 	r.Backup = m.Backup
+	r.LongPasts = m.LongPasts
 	r.IgnoresUnchanged = m.IgnoresUnchanged
 	if rhs := m.PastsAtUs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -243,6 +246,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 	r.NowUs = m.NowUs
 	r.NextBytes = m.NextBytes
 	r.Trimmed = m.Trimmed.CloneVT()
+	r.Eras = m.Eras
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -251,7 +255,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 		r.Changes = tmpContainer
 	}
 	if rhs := m.Pasts; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Pasts = tmpContainer
 	}
@@ -365,6 +369,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 	if this.IgnoresUnchanged != that.IgnoresUnchanged {
 		return false
 	}
+	if this.LongPasts != that.LongPasts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -448,6 +455,9 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 		}
 	}
 	if this.InTransaction != that.InTransaction {
+		return false
+	}
+	if this.Eras != that.Eras {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -614,6 +624,9 @@ func (this *ShardChangesRequest) EqualVT(that *ShardChangesRequest) bool {
 	if this.IgnoresUnchanged != that.IgnoresUnchanged {
 		return false
 	}
+	if this.LongPasts != that.LongPasts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -670,6 +683,9 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Eras != that.Eras {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -772,6 +788,18 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LongPasts {
+		i--
+		if m.LongPasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IgnoresUnchanged {
 		i--
@@ -947,6 +975,11 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Eras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.InTransaction {
 		i--
@@ -1313,6 +1346,18 @@ func (m *ShardChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LongPasts {
+		i--
+		if m.LongPasts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IgnoresUnchanged {
 		i--
 		if m.IgnoresUnchanged {
@@ -1423,6 +1468,11 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Eras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Pasts) > 0 {
 		var pksize2 int
@@ -1666,6 +1716,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.IgnoresUnchanged {
 		n += 3
 	}
+	if m.LongPasts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1727,6 +1780,9 @@ func (m *ChangesReply) SizeVT() (n int) {
 	}
 	if m.InTransaction {
 		n += 2
+	}
+	if m.Eras != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Eras))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1868,6 +1924,9 @@ func (m *ShardChangesRequest) SizeVT() (n int) {
 	if m.IgnoresUnchanged {
 		n += 3
 	}
+	if m.LongPasts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1907,6 +1966,9 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Eras != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Eras))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2363,6 +2425,26 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresUnchanged = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongPasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongPasts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2689,7 +2771,7 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType == 0 {
-				var v uint32
+				var v uint64
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -2699,7 +2781,7 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= uint64(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -2740,10 +2822,10 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Pasts) == 0 {
-					m.Pasts = make([]uint32, 0, elementCount)
+					m.Pasts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v uint64
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -2753,7 +2835,7 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= uint64(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -2783,6 +2865,25 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InTransaction = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			m.Eras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Eras |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3671,6 +3772,26 @@ func (m *ShardChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresUnchanged = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongPasts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongPasts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3888,7 +4009,7 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType == 0 {
-				var v uint32
+				var v uint64
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3898,7 +4019,7 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= uint64(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3939,10 +4060,10 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.Pasts) == 0 {
-					m.Pasts = make([]uint32, 0, elementCount)
+					m.Pasts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v uint64
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3952,7 +4073,7 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= uint64(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3961,6 +4082,25 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pasts", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			m.Eras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Eras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

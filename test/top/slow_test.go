@@ -32,14 +32,14 @@ func logOf(i int, node local.Node) ([]byte, error) {
 func (s stage) metricsOf(_ int, node local.Node) ([]byte, error) {
 	req, err := http.NewRequestWithContext(s.Context(), http.MethodGet, s.cluster.URL(node)+"/metrics", nil)
 	s.must(err)
-	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: s.cluster.TLS()}).RoundTrip(req)
 	s.must(err)
 	defer resp.Body.Close()
 	return io.ReadAll(resp.Body)
 }
 
 func TestSlowCallsAreLoggedWithTheirWaitsAndWithoutTheirData(t *testing.T) {
-	s := newStage(t, local.Config{Args: func(int) []string { return []string{"--log-slow", "1us"} }})
+	s := newStage(t, local.Config{TLS: true, Args: func(int) []string { return []string{"--log-slow", "1us"} }})
 	began := time.Now()
 	s.run("index", "create", "orders", "by_email", "--partition", "email", "--unique", "--shards", "1")
 	s.run("index", "create", "orders", "by_merchant", "--partition", "merchant_id", "--shards", "1")

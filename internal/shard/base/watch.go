@@ -227,7 +227,7 @@ func (ws *watchers) read(req *shard.Request, early bool, finish func()) {
 			req.Fail(err)
 		} else if req.Reserve(l.term.Rand(), min(reply.SizeVT(), maxCharge)) {
 			reply.To.Timeline, reply.More = timeline, reply.More || early
-			reply.Pasts = captured.PastsAt(l.state.Captured, changefeed.Span(ask.From), ask.PastsAtUs)
+			reply.Pasts = captured.PastsAt(changefeed.ModulusOf(ask.LongPasts), l.state.Captured, changefeed.Span(ask.From), ask.PastsAtUs)
 			ws.noteSkipped(ask.From, reply.To)
 			ws.replyWithChanges(req, reply)
 		}
@@ -287,5 +287,8 @@ func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChanges
 	l := ws.leader
 	now, _ := l.term.SureTime() // A backup's next cut moves every shard on to this time.
 	reply.NowUs = max(now.UnixMicro(), l.state.Captured.TimeUs)
+	if req.GetChanges().Backup && l.hasFormat6() {
+		reply.Eras = uint32(l.eraCount()) + 1
+	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)
 }

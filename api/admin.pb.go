@@ -952,7 +952,7 @@ type FinishRestore struct {
 	MinShards uint32           `protobuf:"varint,5,opt,name=min_shards,json=minShards,proto3" json:"min_shards,omitempty"`
 	// Unless 0, that of the table which was backed up.
 	CreatedShards uint32 `protobuf:"varint,6,opt,name=created_shards,json=createdShards,proto3" json:"created_shards,omitempty"`
-	// The catalog's era in which the table was found whole. In another it may have been set back, and this fails.
+	// The catalog's era in which the table was found whole. In another it may have been rolled back, and this fails.
 	Era           *uint64 `protobuf:"fixed64,7,opt,name=era,proto3,oneof" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -306,7 +306,7 @@ type ChangesReply struct {
 	NowUs int64 `protobuf:"varint,6,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
 	// Only without a cursor: none of the shards has deleted a later change than this.
 	Trimmed *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// For each of `pasts_at_us`, a digest that changes if a shard is set back to before that time.
+	// For each of `pasts_at_us`, a digest that changes if a shard is rolled back to before that time.
 	Pasts []uint64 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	// Some shard's changes of one commit time have come only in part so far, because of `max_reply_bytes`.
 	InTransaction bool `protobuf:"varint,9,opt,name=in_transaction,json=inTransaction,proto3" json:"in_transaction,omitempty"`

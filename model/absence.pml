@@ -1,5 +1,5 @@
 /*
- * A node that was long absent (internal/replication/absence, host/fence.go, replica/absence.go, frontend/giveup.go).
+ * A node that was long absent (internal/replication/absence, host/filter.go, replica/absence.go, frontend/giveup.go).
  *
  * One shard has N voters. Their nodes stop, pause, reboot and return, and an operator gives up some that are off. The rest go on
  * without those. No majority of the old group may then commit a write that the survivors will lack.

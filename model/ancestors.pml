@@ -5,7 +5,7 @@
  * Whether a position fits a shard's eras and last LSN is one bit here. Each -DNO_* removes one rule, and must fail.
  */
 bool written, ofChild, lost;     /* the token's write */
-bool fenced;                     /* the parent, after which the child serves */
+bool sealed;                     /* the parent, after which the child serves */
 
 bool entry;                      /* the index has the write */
 bool cutOver;                    /* its source is the child */
@@ -15,21 +15,21 @@ bool asked, proven;              /* the query has come; the source has proved cu
 active proctype table() {
   if :: written = true :: skip fi;
   if :: written -> lost = true :: skip fi;
-  fenced = true;
+  sealed = true;
   if :: atomic { !written -> written = true; ofChild = true } :: else fi
 }
 
 active proctype index() {
   end: do
-  /* A fetch. A source that has lost a change of the index answers none, and a fenced one proves nothing. */
-  :: atomic { !(entry && lost) && cutOver == fenced -> entry = written && !lost; proven = asked }
+  /* A fetch. A source that has lost a change of the index answers none, and a sealed one proves nothing. */
+  :: atomic { !(entry && lost) && cutOver == sealed -> entry = written && !lost; proven = asked }
 #ifdef NO_SILENCE
-  :: atomic { fenced && !cutOver -> proven = asked }
+  :: atomic { sealed && !cutOver -> proven = asked }
 #endif
-  :: atomic { !(entry && lost) && fenced && !cutOver ->
+  :: atomic { !(entry && lost) && sealed && !cutOver ->
        entry = written && !lost && !ofChild; cutOver = true; ancestorKnown = true; ancestorHas = entry }
   /* A new build takes the index's place. It scans the child. */
-  :: atomic { fenced && !asked ->
+  :: atomic { sealed && !asked ->
        entry = written && !lost; cutOver = true; ancestorHas = entry && !ofChild;
 #ifdef NO_BEQUEST
        ancestorKnown = false
@@ -50,7 +50,7 @@ active proctype query() {
   :: atomic { accounted && (entry || !ofSource) -> assert(entry) }
      /* The row is checked at whichever shard has the record now. That refuses, if the read names a lost write. */
 #ifdef NO_NAMING
-     assert(!(fenced && lost))
+     assert(!(sealed && lost))
 #endif
   fi
 }

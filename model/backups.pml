@@ -2,7 +2,7 @@
  * Backups of uneven age, with moves between them (internal/replication/rejoin/unwitnessed.go).
  *
  * Replicas 0 to 2 found a shard on nodes 0 to 2. Move m adds replica 2 + m on the node that has been free for longest, and removes
- * replica OUTm. Move OFF is called off instead, so that its learner is removed. Each node is then set back to any moment, or left as it is.
+ * replica OUTm. Move OFF is called off instead, so that its learner is removed. Each node is then rolled back to any moment, or left as it is.
  * The catalog's plan is the latest, and may still list the last to leave. Whoever can be elected must have all that any disk had.
  *
  * There is one history, so a log is a position in it, and writes lie between any two. Under -DLOGGED a change may be logged and not applied.

@@ -1,12 +1,12 @@
 /*
- * A copied directory may catch up, but never decides (internal/storage/birthmark, internal/replication/rejoin/unwitnessed.go).
+ * A copied directory may catch up, but never decides (internal/storage/fingerprint, internal/replication/rejoin/unwitnessed.go).
  *
  * Three nodes hold one shard. A disk is reduced to the writes that it has, which are bits, to whether its view has
- * the give-up, and to its birthmark. Each node has one backup, which is taken at any time and restored any number
+ * the give-up, and to its fingerprint. Each node has one backup, which is taken at any time and restored any number
  * of times, as new files or over the old ones. Nobody adopts a copy. An operator may give up nodes 1 and 2, and
  * the writes that node 0 lacks are then excused, unless they were on a disk that a copy has replaced.
  *
- * A node renews a birthmark that a backup has read, before it acknowledges another write (birthmark.Watch).
+ * A node renews a fingerprint that a backup has read, before it acknowledges another write (fingerprint.Watch).
  *
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -20,7 +20,7 @@
 
 byte writes[3], origin[3], backupWrites[3], backupOrigin[3];
 bool knowsGiveUp, backupKnowsGiveUp;  /* of node 0 */
-bool fits[3] = true;                  /* the birthmark describes its own file */
+bool fits[3] = true;                  /* the fingerprint describes its own file */
 bool renewed[3] = true;               /* since the backup was taken */
 bool up[3] = true, current[3] = true;
 byte acknowledged, next = 1;
@@ -32,16 +32,16 @@ bool restored, gaveUp;
 
 #ifdef NO_WAITING
 #define mayDecide(i) true
-#define answersCanvass(i) up[i]
+#define answersRecoveryPoll(i) up[i]
 #elif defined(NO_SILENCE)
 #define mayDecide(i) (origin[i] == OWN)
-#define answersCanvass(i) up[i]
+#define answersRecoveryPoll(i) up[i]
 #elif defined(NO_WAITING_ONCE_CONFIRMED)
 #define mayDecide(i) (origin[i] != COPIED)
-#define answersCanvass(i) (up[i] && origin[i] != COPIED)
+#define answersRecoveryPoll(i) (up[i] && origin[i] != COPIED)
 #else
 #define mayDecide(i) (origin[i] == OWN)
-#define answersCanvass(i) (up[i] && origin[i] != COPIED)
+#define answersRecoveryPoll(i) (up[i] && origin[i] != COPIED)
 #endif
 
 inline renew(i) { fits[i] = true; renewed[i] = true }
@@ -102,9 +102,9 @@ proctype node(byte i) {
        true -> origin[i] = OWN; renew(i) }
 
   /* Unconfirmed, a node goes on with the best of the disks, once all that its view lists have shown the same view. */
-  :: d_step { !current[i] && mayDecide(i) && !knowsGiveUp && answersCanvass(0) && answersCanvass(1) && answersCanvass(2) ->
+  :: d_step { !current[i] && mayDecide(i) && !knowsGiveUp && answersRecoveryPoll(0) && answersRecoveryPoll(1) && answersRecoveryPoll(2) ->
        writes[i] = writes[0] | writes[1] | writes[2]; current[i] = true; ownWrites = ownWrites | writes[0]; renew(i) }
-  :: d_step { i == 0 && !current[0] && mayDecide(0) && knowsGiveUp && answersCanvass(0) -> current[0] = true }
+  :: d_step { i == 0 && !current[0] && mayDecide(0) && knowsGiveUp && answersRecoveryPoll(0) -> current[0] = true }
   od
 }
 

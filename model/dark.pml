@@ -1,5 +1,5 @@
 /*
- * A canvass beside machines that stay dark (internal/shard/catalog/agent/awaited.go).
+ * A recovery poll beside machines that stay dark (internal/shard/catalog/agent/awaited.go).
  *
  * The first M of N nodes hold the catalog, and every disk starts at one version. The catalog then makes a change, such
  * as a move after which the writes of a shard go elsewhere. A majority of its members commits that, or else whichever
@@ -7,7 +7,7 @@
  *
  * Then the power fails. Each machine stays dark, or returns on its own disk, on a copy of its files from before the
  * change, or on a block-exact snapshot from then. The catalog goes on without the change if enough nodes answer its
- * canvass, and none of those has the change. canvass.pml has the rounds by which it does that.
+ * recovery poll, and none of those has the change. recoverypoll.pml has the rounds by which it does that.
  *
  * That may happen only if every node that had heard of the change runs on a snapshot, so that no disk has it any more.
  *

@@ -3,7 +3,7 @@
  * recovery and of a demotion. Here each is atomic, which leaves room for many of them.
  *
  * The disk of any one of three replicas is copied at any moment. Either branch may then reboot and recover, again and
- * again. Either may also go on as if its disk were current, since a marker or a deposit can vouch for a directory that
+ * again. Either may also go on as if its disk were current, since a marker or an escrow can vouch for a directory that
  * was left long ago. Any two replicas commit an entry, which may demote the third or promote it again.
  *
  * No pair may ever go on from a log that lacks a committed entry. -DNO_FENCE must fail. So must -DTIE, the tie-breaks

@@ -2,7 +2,7 @@
  * A source logs how soon the leases of an index shard that is away run out, so that its next leader need not
  * wait for a whole lease again (docs/design.md, section 6). This checks only that wait: no leader commits unmarked
  * while a lease holds. lease.pml checks the rest. Clocks tick at the same rate, and any step may be delayed for ever.
- * The source may change leaders at any time, and its log may be set back. Each -DNO_* removes one rule, and must fail.
+ * The source may change leaders at any time, and its log may be rolled back. Each -DNO_* removes one rule, and must fail.
  */
 #define T    2     /* how long a lease lasts */
 #define WAIT 3     /* how long a leader waits for one to run out */

@@ -3,7 +3,7 @@
  * into one child, or with -DSPLIT one parent splits into two children.
  *
  * Raft is assumed: a shard is one atomic state, and a change of leaders only loses what is under way. A shard may log
- * any definition that is newer than its own, however old. A parent may be set back to a backup until it has given
+ * any definition that is newer than its own, however old. A parent may be rolled back to a backup until it has given
  * a last answer, and what it loses then does not count as acknowledged. With -DFORGETFUL the catalog may lose its
  * decision to cut over instead. Each -DNO_* removes one rule, and must fail.
  */
@@ -29,7 +29,7 @@ bool forgot, dropped;
 typedef Row { byte value; byte version; bool result }   /* the result is that of the one request that is retried */
 
 typedef Parent {
-  byte version; byte lsn; bool fenced; bool expired;
+  byte version; byte lsn; bool sealed; bool expired;
   bool logging; byte logStart; byte dirty[WRITES + 1]   /* by LSN, the record's number plus one */
 }
 Parent p[2], backup;
@@ -50,14 +50,14 @@ Child c[2];
 byte writes, truth[2], tookEffect;
 bool attempt; byte attemptVersion; /* a write of record 0 that its parent has evaluated */
 
-#define parentServes(s) (!p[s].fenced && says[p[s].version] != DROPPING)
+#define parentServes(s) (!p[s].sealed && says[p[s].version] != DROPPING)
 #define childServes(s)  (c[s].serves && !c[s].dropping && !c[s].deleted)
 #define mine(k)         p[parentOf(k)]
 #define heir(k)         c[childOf(k)]
 
 inline copyRow(to, from) { to.value = from.value; to.version = from.version; to.result = from.result }
 inline copyParent(to, from) {
-  to.version = from.version; to.lsn = from.lsn; to.fenced = from.fenced; to.expired = from.expired;
+  to.version = from.version; to.lsn = from.lsn; to.sealed = from.sealed; to.expired = from.expired;
   to.logging = from.logging; to.logStart = from.logStart; to.dirty[1] = from.dirty[1]; to.dirty[2] = from.dirty[2]
 }
 
@@ -78,12 +78,12 @@ inline writeAtParent(k) {
 inline adopt(newer) {
   p[s].version = newer;
   if
-  :: says[newer] == LISTED && !p[s].logging && !p[s].fenced -> p[s].logging = true; p[s].logStart = p[s].lsn
-  :: says[newer] == CUT_OVER -> p[s].fenced = true
+  :: says[newer] == LISTED && !p[s].logging && !p[s].sealed -> p[s].logging = true; p[s].logStart = p[s].lsn
+  :: says[newer] == CUT_OVER -> p[s].sealed = true
   :: else
   fi;
-#ifdef NO_LASTING_FENCE
-  p[s].fenced = says[newer] == CUT_OVER
+#ifdef NO_LASTING_SEAL
+  p[s].sealed = says[newer] == CUT_OVER
 #endif
 }
 
@@ -127,7 +127,7 @@ end:
        fi;
        attempt = false; attemptVersion = 0 }
   :: d_step { parentServes(parentOf(1)) && writes < WRITES -> writeAtParent(1) }
-  :: d_step { old[0].result && !p[0].logging && !p[0].fenced -> old[0].result = false; p[0].expired = true }
+  :: d_step { old[0].result && !p[0].logging && !p[0].sealed -> old[0].result = false; p[0].expired = true }
   od
 }
 
@@ -141,12 +141,12 @@ end:
 #ifdef NO_LOG_START_CHECK
 #define goesOn (got.scanned && agrees)
 #else
-#define goesOn (got.scanned && agrees && (follows || mine(k).fenced && got.cursor == mine(k).lsn))
+#define goesOn (got.scanned && agrees && (follows || mine(k).sealed && got.cursor == mine(k).lsn))
 #endif
 #ifdef NO_COPY_WITHOUT_LOG
 #define exports (mine(k).logging)
 #else
-#define exports (mine(k).logging || mine(k).fenced)
+#define exports (mine(k).logging || mine(k).sealed)
 #endif
 #define pulls (!got.last && !heir(k).deleted && says[mine(k).version] != DROPPING && exports)
 
@@ -166,13 +166,13 @@ inline reply(through, withRow) {
   got.readAt = mine(k).lsn;
 #endif
   got.timeline = timelineOf(parentOf(k), got.readAt);
-#ifdef NO_FENCE_BEFORE_LAST
+#ifdef NO_SEAL_BEFORE_LAST
   got.last = says[latest] == CUT_OVER && got.cursor == mine(k).lsn;
 #else
-  got.last = mine(k).fenced && got.cursor == mine(k).lsn;
+  got.last = mine(k).sealed && got.cursor == mine(k).lsn;
 #endif
   handedOver = handedOver || got.last;
-  /* An expiry takes no LSN, so a parent that is set back may undo it unnoticed. */
+  /* An expiry takes no LSN, so a parent that is rolled back may undo it unnoticed. */
 #ifdef NO_EXPIRY_IN_EVERY_ANSWER
   got.expired = mine(k).expired
 #else
@@ -189,8 +189,8 @@ end:
   :: d_step { childServes(childOf(k)) && writes <= WRITES -> write(k, new[k], heir(k)) }
   :: childServes(childOf(k)) && (new[k].value != truth[k] || dropped) -> assert(false)   /* a stale read */
   :: parentServes(parentOf(k)) && old[k].value != truth[k] -> assert(false)
-  :: heir(k).deleted && mine(k).fenced -> assert(false)                                  /* nobody has the record */
-  :: mine(k).fenced && says[mine(k).version] != DROPPING && !got.last && !exports -> assert(false)   /* a child waits for ever */
+  :: heir(k).deleted && mine(k).sealed -> assert(false)                                  /* nobody has the record */
+  :: mine(k).sealed && says[mine(k).version] != DROPPING && !got.last && !exports -> assert(false)   /* a child waits for ever */
   od
 }
 
@@ -230,7 +230,7 @@ inline decide(what) { latest++; says[latest] = what }
 
 #define parents(test)  (test(parentOf(0)) && test(parentOf(1)))
 #define children(test) (test(childOf(0)) && test(childOf(1)))
-#define unfenced(s)    (!p[s].fenced)
+#define unsealed(s)    (!p[s].sealed)
 #define loggedLatest(s) (p[s].version == latest)
 #define loggedDrop(s)  (c[s].dropping)
 
@@ -250,10 +250,10 @@ end:
 #ifdef FORGETFUL
   :: d_step { says[latest] == LISTED -> decide(CANCELLED) }
   :: d_step { says[latest] == CUT_OVER && !forgot -> forgot = true; decide(LISTED) }
-  :: d_step { (says[latest] == LISTED || says[latest] == CANCELLED) && !parents(unfenced) -> decide(CUT_OVER) }
+  :: d_step { (says[latest] == LISTED || says[latest] == CANCELLED) && !parents(unsealed) -> decide(CUT_OVER) }
   :: d_step { (says[latest] == CANCELLED
 #ifndef NO_CONFIRMED_CANCEL
-       && parents(loggedLatest) && parents(unfenced)
+       && parents(loggedLatest) && parents(unsealed)
 #endif
        ) -> c[0].deleted = true; c[1].deleted = true }
 #else

@@ -1,6 +1,6 @@
 /*
  * A unique index's shard whose source is replaced (P2). A record gains and loses a value, first at its parent and then at
- * the child, and a rival on another shard wants the value too. The index shard may be set back to a backup once, and
+ * the child, and a rival on another shard wants the value too. The index shard may be rolled back to a backup once, and
  * is then unconfirmed. A claim stays in the network for ever. Each -DNO_* removes one rule, and must fail.
  */
 #define PARENT 0
@@ -8,7 +8,7 @@
 #define NOBODY 2
 #define ATTEMPTS 2
 
-bool fenced, started, owns, rivalOwns;
+bool sealed, started, owns, rivalOwns;
 bool finallyOwned;                /* as of the parent's last change */
 byte issued[2], open[2];          /* by shard: the last attempt, and the one that is undecided, or 0 */
 bool granted[2];
@@ -23,7 +23,7 @@ byte doubt;
 
 bool asking, wasOwned, caughtUp;  /* the rival's claim; whether the value has had an owner since it came */
 
-#define serves(s) (s == CHILD -> started : !fenced)
+#define serves(s) (s == CHILD -> started : !sealed)
 #define source    (x.replaced -> CHILD : PARENT)
 #define holds     (x.entry || x.claimFrom != NOBODY)
 #ifdef NO_END_OF_PROOFS
@@ -74,13 +74,13 @@ active proctype indexShard() {
   atomic { run writer(PARENT); run writer(CHILD) };
 end:
   do
-  :: d_step { fenced = true }
-  :: d_step { fenced -> started = true }
+  :: d_step { sealed = true }
+  :: d_step { sealed -> started = true }
   :: d_step { (source == PARENT || started) ->   /* a fetch and its answer */
        x.entry = (source == PARENT -> finallyOwned : owns);
        x.resolved = (open[source] != 0 -> open[source] : issued[source] + 1);
        if :: x.claimFrom == source && x.claim < x.resolved -> dropClaim() :: else fi;
-       x.ended = source == PARENT && fenced;
+       x.ended = source == PARENT && sealed;
        caughtUp = caughtUp || asking && proves(source);
        if :: doubt == CATCHING && proves(source) -> doubt = SURE :: else fi }
   :: d_step { x.ended ->

@@ -3,16 +3,16 @@
  * that for granted, and asks what happens when a shard or the catalog loses its latest changes at any moment of a step.
  *
  * There is one parent, and it may get a child twice, since a step that is cancelled begins again. A shard is the set of
- * writes that it has. Any shard may be set back to a backup, which it cannot tell from a power cut. A backup of the parent may
- * end in a fence that the next leader abandoned. The catalog may forget its cutover, and then begins an era of its own.
+ * writes that it has. Any shard may be rolled back to a backup, which it cannot tell from a power cut. A backup of the parent may
+ * end in a seal that the next leader abandoned. The catalog may forget its cutover, and then begins an era of its own.
  * The random jump of an era is modelled as a jump to LSNs that nobody has used.
  *
  * It checks that:
  *   - no version is given out twice;
  *   - a token passes if and only if the shard that has the record has its write;
  *   - no shard answers while the index has a write that the shard has lost;
- *   - a fenced parent's last LSN never moves, for the index and the children each work out the children's first from it;
- *   - no write is lost, unless a shard was set back after it;
+ *   - a sealed parent's last LSN never moves, for the index and the children each work out the children's first from it;
+ *   - no write is lost, unless a shard was rolled back after it;
  *   - a replica of the parent is deleted only if its heir has all its writes.
  *
  * Each -DNO_* removes one rule, and must fail.
@@ -36,7 +36,7 @@ byte replica;        /* the writes of one replica of the parent, which may have 
 bool deleted;
 
 typedef Shard {
-  bool defined, fenced, eraDue, unreconciled;
+  bool defined, sealed, eraDue, unreconciled;
   byte lsn;
   byte has;      /* one bit for each write whose effect it has */
   byte covers    /* one bit for each write whose token it accepts */
@@ -49,18 +49,18 @@ byte safe;       /* the writes since the last restore */
 byte indexHas;
 
 inline copy(to, from) {
-  to.defined = from.defined; to.fenced = from.fenced; to.eraDue = from.eraDue; to.unreconciled = from.unreconciled;
+  to.defined = from.defined; to.sealed = from.sealed; to.eraDue = from.eraDue; to.unreconciled = from.unreconciled;
   to.lsn = from.lsn; to.has = from.has; to.covers = from.covers
 }
 
-/* A node that has been set back, or has heard of the catalog's new era, has a current view. Any other may lag. */
+/* A node that has been rolled back, or has heard of the catalog's new era, has a current view. Any other may lag. */
 bool current[3];
 #ifdef NO_REFUSAL_BY_VIEW
 #define listed(i) true
 #else
 #define listed(i) (i == PARENT -> step == LISTED || !current[i] : i == child && step != LISTED)
 #endif
-#define answers(i) (s[i].defined && !s[i].fenced && !rebooted[i] && !s[i].eraDue && !s[i].unreconciled && listed(i))
+#define answers(i) (s[i].defined && !s[i].sealed && !rebooted[i] && !s[i].eraDue && !s[i].unreconciled && listed(i))
 
 proctype shard(byte i) {
   byte w;
@@ -79,8 +79,8 @@ end:
   /* The first command after a reboot. */
   :: d_step { rebooted[i] ->
        rebooted[i] = false;
-#ifdef NO_ERA_DUE_BEHIND_FENCE
-       s[i].eraDue = s[i].eraDue || !s[i].fenced
+#ifdef NO_ERA_DUE_BEHIND_SEAL
+       s[i].eraDue = s[i].eraDue || !s[i].sealed
 #elif defined(NO_ERA_DUE_BEFORE_FILL)
        s[i].eraDue = s[i].eraDue || s[i].defined
 #else
@@ -91,16 +91,16 @@ end:
 #ifdef NO_FIXED_END
        true ->
 #else
-       !s[i].fenced ->
+       !s[i].sealed ->
 #endif
-       assert(!s[i].fenced);
+       assert(!s[i].sealed);
        jumps++; s[i].lsn = JUMP * jumps; s[i].eraDue = false; s[i].unreconciled = true }
-  :: d_step { s[i].unreconciled && !s[i].fenced && !rebooted[i] && listed(i) ->
+  :: d_step { s[i].unreconciled && !s[i].sealed && !rebooted[i] && listed(i) ->
        s[i].unreconciled = false; indexHas = s[i].has }
 
   :: d_step { restores < RESTORES && !rebooted[i] -> copy(backup[i], s[i]) }
   :: d_step { restores < RESTORES && !rebooted[i] && i == PARENT && step == CUT_OVER ->
-       copy(backup[i], s[i]); backup[i].fenced = true }
+       copy(backup[i], s[i]); backup[i].sealed = true }
   :: d_step { restores < RESTORES ->
        restores++; copy(s[i], backup[i]); rebooted[i] = true; current[i] = true; safe = 0 }
   od
@@ -112,15 +112,15 @@ active proctype resharding() {
 end:
   do
   :: d_step { step == LISTED && !s[child].defined -> step = CUT_OVER; current[PARENT] = false }
-  :: d_step { step == CUT_OVER && !rebooted[PARENT] -> s[PARENT].fenced = true; heard = true }
+  :: d_step { step == CUT_OVER && !rebooted[PARENT] -> s[PARENT].sealed = true; heard = true }
   :: d_step { step == LISTED && !rebooted[PARENT] && !heard ->
-#ifdef NO_LASTING_FENCE
-       s[PARENT].fenced = false;
+#ifdef NO_LASTING_SEAL
+       s[PARENT].sealed = false;
 #endif
-       heard = !s[PARENT].fenced }
+       heard = !s[PARENT].sealed }
 
   /* The last pull. */
-  :: d_step { step == CUT_OVER && s[PARENT].fenced && !rebooted[PARENT] && !s[child].defined ->
+  :: d_step { step == CUT_OVER && s[PARENT].sealed && !rebooted[PARENT] && !s[child].defined ->
        s[child].defined = true; s[child].has = s[PARENT].has; s[child].lsn = s[PARENT].lsn + 1;
 #ifdef NO_ANCESTORS
        s[child].covers = (1 << writes) - 1;
@@ -154,8 +154,8 @@ end:
   /* A catalog that has forgotten the cutover goes by what the parent reports. */
   :: d_step { step == CUT_OVER && !forgot ->
        forgot = true; step = LISTED; heard = false;
-       if :: !s[PARENT].fenced -> safe = safe & s[PARENT].has :: else fi }   /* Both have lost the cutover. */
-  :: d_step { step == LISTED && s[PARENT].fenced ->
+       if :: !s[PARENT].sealed -> safe = safe & s[PARENT].has :: else fi }   /* Both have lost the cutover. */
+  :: d_step { step == LISTED && s[PARENT].sealed ->
        step = CUT_OVER;
 #ifndef NO_ERA_AT_SECOND_CUTOVER
        s[child].eraDue = true
@@ -168,7 +168,7 @@ end:
 #ifdef NO_CONFIRMED_CANCEL
        true ->
 #else
-       heard && !s[PARENT].fenced ->
+       heard && !s[PARENT].sealed ->
 #endif
        child = 2 }
   od

@@ -11,7 +11,7 @@
 #define C 2
 #define NOBODY 3
 
-bool fenced[2], started;
+bool sealed[2], started;
 byte quiet[3];                    /* a leader's time since its last grant, its election, or its start */
 byte closedAt = NOBODY;
 bool isHidden, seen;              /* seen: somebody knows that the order is closed */
@@ -24,7 +24,7 @@ Fetch f[3];
 bool replaced, shown, marked, ended[2], provenAfter[3], knowsChild;
 byte leaseAge[3] = T;
 
-#define serves(s)   (s == C -> started : !fenced[s % 2])
+#define serves(s)   (s == C -> started : !sealed[s % 2])
 #define isSource(s) (replaced == (s == C))
 #define source      (replaced -> C : A)
 #define closed      (closedAt != NOBODY)
@@ -37,9 +37,9 @@ active proctype clock() {
 end:
   do
   :: d_step { older(quiet[A], WAIT); older(quiet[C], WAIT); tick(A); tick(B); tick(C) }
-  :: d_step { !fenced[A] -> fenced[A] = true }
-  :: d_step { !fenced[B] -> fenced[B] = true }
-  :: d_step { (!started && fenced[A] && fenced[B]
+  :: d_step { !sealed[A] -> sealed[A] = true }
+  :: d_step { !sealed[B] -> sealed[B] = true }
+  :: d_step { (!started && sealed[A] && sealed[B]
 #ifndef NO_REVEALING_FIRST
        && !isHidden
 #endif
@@ -87,7 +87,7 @@ end:
        f[s].lease = serves(s);
 #endif
        if :: f[s].lease -> quiet[s] = 0 :: else fi }
-#ifdef NO_WHOLE_FEED   /* A feed that was cut short says that its source is fenced. */
+#ifdef NO_WHOLE_FEED   /* A feed that was cut short says that its source is sealed. */
   :: d_step { f[s].sent && !f[s].answered && s != C && !serves(s) -> f[s].answered = true; f[s].last = true }
 #endif
   :: d_step { f[s].answered ->
@@ -100,7 +100,7 @@ end:
   od
 }
 
-#ifdef NO_EVERY_FENCE
+#ifdef NO_EVERY_SEAL
 #define allEnded (ended[A] || ended[B])
 #else
 #define allEnded (ended[A] && ended[B])
@@ -123,8 +123,8 @@ end:
   :: seen && !shown && !marked && leaseAge[source] < T -> assert(false)  /* P4 */
   :: provenAfter[source] && !shown -> assert(false)                      /* P5 */
   :: d_step { knowsChild = true }
-  :: d_step { !replaced && !fenced[B] -> leaseAge[B] = 0; provenAfter[B] = closed }   /* B's answers take no time */
-  :: d_step { !replaced && fenced[B] -> ended[B] = true }
+  :: d_step { !replaced && !sealed[B] -> leaseAge[B] = 0; provenAfter[B] = closed }   /* B's answers take no time */
+  :: d_step { !replaced && sealed[B] -> ended[B] = true }
   :: d_step { !replaced && knowsChild && allEnded ->
        replaced = true; marked = false;
 #ifdef NO_INHERITED_AGE

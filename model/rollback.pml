@@ -1,5 +1,5 @@
 /*
- * A machine whose memory and disk are set back to a snapshot (internal/replication/rollback, host/rollback.go).
+ * A machine whose memory and disk are rolled back to a snapshot (internal/replication/rollback, host/rollback.go).
  *
  * The node stamps its frames with its run, its log's position, how many frames it has taken from the peer, and how many of
  * those it has stored. The peer echoes the stamps. The resumed node must take no frame that the peer sends once the peer has heard
@@ -8,7 +8,7 @@
  *   - that the node has stored the count of such a frame, whatever has restarted; or
  *   - of a sync after the snapshot, by a run that the snapshot lacks, or by any if the node restarts before it has synced as much.
  *
- * A node that was not set back raises no alarm. With -DDELAYS one frame can be delayed in each direction, for any time. Others pass it at
+ * A node that was not rolled back raises no alarm. With -DDELAYS one frame can be delayed in each direction, for any time. Others pass it at
  * once, or are lost. A pause is a time without steps.
  *
  * Each -DNO_* removes one rule, and must fail.

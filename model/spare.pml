@@ -1,5 +1,5 @@
 /*
- * A spare stands in for a birthmark that is lost (internal/storage/birthmark/spare.go).
+ * A spare stands in for a fingerprint that is lost (internal/storage/fingerprint/spare.go).
  *
  * The node runs, with either program until its store has data format 5. Its files are backed up and put back in place,
  * and either mark is damaged. A directory that the node trusts has every write, and one damaged mark costs no trust.

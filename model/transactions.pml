@@ -19,7 +19,7 @@ byte value[2], prepared[2];
 bool result[2];
 /* Who holds the key's latch at its leader: an attempt, READER, or 0. */
 byte latch[2];
-/* A parent that is fenced still has the reader's latch, and would confirm it. */
+/* A parent that is sealed still has the reader's latch, and would confirm it. */
 bool parentConfirms[2];
 
 typedef Attempt {
@@ -138,7 +138,7 @@ end:
      }
   :: d_step { faults < FAULTS && drained(s) ->
        for (i : 1 .. ATTEMPTS) { t[i].decision = t[i].decision && t[i].home != s };
-#ifdef NO_FENCE_FOR_READERS
+#ifdef NO_SEAL_FOR_READERS
        parentConfirms[s] = latch[s] == READER;
 #endif
        prepared[s] = 0; forget(s); check()

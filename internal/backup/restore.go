@@ -95,7 +95,7 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 	if err != nil {
 		return Restored{}, err
 	}
-	// A power cut or a set-back begins a new era, in which the tables must be found whole again.
+	// A power cut or a rollback begins a new era, in which the tables must be found whole again.
 	var failure error
 	for {
 		view, err := readCatalog(ctx, r.client)
@@ -316,7 +316,7 @@ func (r *restore) awaitIndex(ctx context.Context, t *target, x *api.Index) error
 	})
 }
 
-// checkCount finds out whether the cluster has lost loads, by a give-up or by being set back to old disks. The table
+// checkCount finds out whether the cluster has lost loads, by a give-up or by being rolled back to old disks. The table
 // then loses its indexes, so that the next run loads it again.
 func (r *restore) checkCount(ctx context.Context, t *target) error {
 	const reportTimeout = 20 * time.Second // A shard's count takes a moment to reach the catalog.
@@ -334,7 +334,7 @@ func (r *restore) checkCount(ctx context.Context, t *target) error {
 		}
 		sleep(ctx, retryPause)
 	}
-	err := fmt.Errorf("table %s has %d records instead of %d, as after a give-up or a set-back; run this again to load them",
+	err := fmt.Errorf("table %s has %d records instead of %d, as after a give-up or a rollback; run this again to load them",
 		t.name, count, t.records)
 	for _, x := range table.Indexes {
 		err = errors.Join(err, r.dropIndex(ctx, t, x))

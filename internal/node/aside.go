@@ -8,7 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
@@ -26,7 +26,7 @@ func (n *node) findSetAside() {
 
 // otherHistories is nil if the node has nothing to do with any.
 func (n *node) otherHistories(h *host.Host) *api.OtherHistories {
-	other := &api.OtherHistories{SetAside: *n.setAside.Load(), Shelved: h.Shelved(), Copied: h.Origin() != birthmark.Own}
+	other := &api.OtherHistories{SetAside: *n.setAside.Load(), Shelved: h.Shelved(), Copied: h.Origin() != fingerprint.Own}
 	for _, id := range h.Rivals() {
 		other.Rivals = append(other.Rivals, cmp.Or(n.transport.Locate(id).GetName(), fmt.Sprint("number ", id)))
 	}

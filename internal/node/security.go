@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/audit"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
@@ -46,7 +46,7 @@ func (n *node) loadCertificates(grpcPort, httpPort port) (serving, dialling *tls
 // doubtRevocations keeps a node that joins, or has a copied directory, from passing for one that knows all revocations.
 // Its peers may all have been restored. A cluster that has only just begun has revoked nothing.
 func (n *node) doubtRevocations(catalog *api.Delta) error {
-	if n.dataDir.Blank() && catalog.Version > 1 || n.birthmark.Origin() == birthmark.Copied {
+	if n.dataDir.Blank() && catalog.Version > 1 || n.fingerprint.Origin() == fingerprint.Copied {
 		return n.server.Doubt()
 	}
 	return nil

@@ -130,7 +130,7 @@ func (s superseded) Error() string {
 // standBy waits, with its ports closed, for as long as the other process runs, and reports whether to start again.
 // Starting would be safe at any time, since it supersedes the other in turn. But the two would then take turns for ever.
 //
-// The other may have given way at the same moment. The birthmark then decides: an original starts again as soon as the
+// The other may have given way at the same moment. The fingerprint then decides: an original starts again as soon as the
 // other's port is closed, and a copy leaves it the time for that.
 func (s superseded) standBy(ctx context.Context, log *slog.Logger) bool {
 	log.Error("a copy of this node's disk has been started elsewhere, so this process stands by; stop one of the two", "at", s.address)

@@ -11,7 +11,7 @@ import (
 // still be refused if a restore had lost the write before then. So whoever takes over from a shard keeps an Ancestor
 // for it, for good: its children and theirs (base/ancestors.go), and every index shard (index/state/ancestors.go).
 
-// NewAncestor returns the Ancestor for one of a step's parents, given its eras and its LSN at its fence.
+// NewAncestor returns the Ancestor for one of a step's parents, given its eras and its LSN at its seal.
 func NewAncestor(step *api.ReshardStep, parent api.ShardID, eras []*ShardEra, last api.LSN) *Ancestor {
 	at := slices.IndexFunc(step.Parents, func(r *api.Range) bool { return r.Shard == parent })
 	a := &Ancestor{Shard: parent, FirstHash: step.Parents[at].Start, LastHash: step.Last, Eras: eras, Last: last}

@@ -1363,7 +1363,7 @@ type BaseState struct {
 	Dirty *DirtyLog `protobuf:"bytes,42,opt,name=dirty,proto3" json:"dirty,omitempty"`
 	// While it is a child that does not yet serve: how far it has come with each parent.
 	Copies []*Copy `protobuf:"bytes,43,rep,name=copies,proto3" json:"copies,omitempty"`
-	// An era fell due where none can begin: behind a fence, or in a child that was not yet filled.
+	// An era fell due where none can begin: behind a seal, or in a child that was not yet filled.
 	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
 	// How many eras the shard's ancestors had begun, along the line that has the most.
 	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
@@ -1689,7 +1689,7 @@ type Copy struct {
 	ReadAt *Position `protobuf:"bytes,5,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// The number of the parent's oldest epoch, which stays the same while it keeps a dirty log.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set once the parent is fenced, and the child has all its rows. `read_at` is then the parent's last position.
+	// Set once the parent is sealed, and the child has all its rows. `read_at` is then the parent's last position.
 	Final *Final `protobuf:"bytes,7,opt,name=final,proto3" json:"final,omitempty"`
 	// The times in the request ids whose results have expired, and in those that are kept.
 	Expired []*api.TimeSpan `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`
@@ -1944,7 +1944,7 @@ func (x *Final) GetMovedOrders() uint64 {
 type Pull struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Copy                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The child is in no hurry, so a parent that is not yet fenced waits a little for that.
+	// The child is in no hurry, so a parent that is not yet sealed waits a little for that.
 	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

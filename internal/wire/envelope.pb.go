@@ -643,8 +643,8 @@ type Request struct {
 	//	*Request_Repair
 	//	*Request_AwaitIntents
 	//	*Request_AwaitOrListIntents
-	//	*Request_Testify
-	//	*Request_Testimony
+	//	*Request_ListPending
+	//	*Request_PendingValues
 	//	*Request_Reconcile
 	//	*Request_Pull
 	//	*Request_Changes
@@ -926,19 +926,19 @@ func (x *Request) GetAwaitOrListIntents() bool {
 	return false
 }
 
-func (x *Request) GetTestify() *Testify {
+func (x *Request) GetListPending() *ListPending {
 	if x != nil {
-		if x, ok := x.Op.(*Request_Testify); ok {
-			return x.Testify
+		if x, ok := x.Op.(*Request_ListPending); ok {
+			return x.ListPending
 		}
 	}
 	return nil
 }
 
-func (x *Request) GetTestimony() *Testimony {
+func (x *Request) GetPendingValues() *PendingValues {
 	if x != nil {
-		if x, ok := x.Op.(*Request_Testimony); ok {
-			return x.Testimony
+		if x, ok := x.Op.(*Request_PendingValues); ok {
+			return x.PendingValues
 		}
 	}
 	return nil
@@ -1152,17 +1152,17 @@ type Request_AwaitIntents struct {
 }
 
 type Request_AwaitOrListIntents struct {
-	// The same, but transactions are awaited only for a while. The reply's testimony has the values of those that are left.
+	// The same, but transactions are awaited only for a while. The reply's pending-value report has the values of those that are left.
 	AwaitOrListIntents bool `protobuf:"varint,187,opt,name=await_or_list_intents,json=awaitOrListIntents,proto3,oneof"`
 }
 
-type Request_Testify struct {
+type Request_ListPending struct {
 	// From a unique index's shard to each replica of a source that it has yet to catch up with, and back. Neither has a reply.
-	Testify *Testify `protobuf:"bytes,185,opt,name=testify,proto3,oneof"`
+	ListPending *ListPending `protobuf:"bytes,185,opt,name=list_pending,json=listPending,proto3,oneof"`
 }
 
-type Request_Testimony struct {
-	Testimony *Testimony `protobuf:"bytes,186,opt,name=testimony,proto3,oneof"`
+type Request_PendingValues struct {
+	PendingValues *PendingValues `protobuf:"bytes,186,opt,name=pending_values,json=pendingValues,proto3,oneof"`
 }
 
 type Request_Reconcile struct {
@@ -1266,9 +1266,9 @@ func (*Request_AwaitIntents) isRequest_Op() {}
 
 func (*Request_AwaitOrListIntents) isRequest_Op() {}
 
-func (*Request_Testify) isRequest_Op() {}
+func (*Request_ListPending) isRequest_Op() {}
 
-func (*Request_Testimony) isRequest_Op() {}
+func (*Request_PendingValues) isRequest_Op() {}
 
 func (*Request_Reconcile) isRequest_Op() {}
 
@@ -1384,7 +1384,7 @@ type Reply struct {
 	//	*Reply_TxnVote
 	//	*Reply_TxnAborted
 	//	*Reply_Trail
-	//	*Reply_Testimony
+	//	*Reply_PendingValues
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1671,10 +1671,10 @@ func (x *Reply) GetTrail() *api.TrailReply {
 	return nil
 }
 
-func (x *Reply) GetTestimony() *Testimony {
+func (x *Reply) GetPendingValues() *PendingValues {
 	if x != nil {
-		if x, ok := x.Result.(*Reply_Testimony); ok {
-			return x.Testimony
+		if x, ok := x.Result.(*Reply_PendingValues); ok {
+			return x.PendingValues
 		}
 	}
 	return nil
@@ -1781,8 +1781,8 @@ type Reply_Trail struct {
 	Trail *api.TrailReply `protobuf:"bytes,310,opt,name=trail,proto3,oneof"`
 }
 
-type Reply_Testimony struct {
-	Testimony *Testimony `protobuf:"bytes,187,opt,name=testimony,proto3,oneof"`
+type Reply_PendingValues struct {
+	PendingValues *PendingValues `protobuf:"bytes,187,opt,name=pending_values,json=pendingValues,proto3,oneof"`
 }
 
 func (*Reply_Write) isReply_Result() {}
@@ -1833,7 +1833,7 @@ func (*Reply_TxnAborted) isReply_Result() {}
 
 func (*Reply_Trail) isReply_Result() {}
 
-func (*Reply_Testimony) isReply_Result() {}
+func (*Reply_PendingValues) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
@@ -1895,7 +1895,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xdc\x10\n" +
+	"\x06ANSWER\x10\x03\"\xf6\x10\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1925,9 +1925,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
 	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x124\n" +
-	"\x15await_or_list_intents\x18\xbb\x01 \x01(\bH\x00R\x12awaitOrListIntents\x125\n" +
-	"\atestify\x18\xb9\x01 \x01(\v2\x18.ledgerline.wire.TestifyH\x00R\atestify\x12;\n" +
-	"\ttestimony\x18\xba\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimony\x12\x1e\n" +
+	"\x15await_or_list_intents\x18\xbb\x01 \x01(\bH\x00R\x12awaitOrListIntents\x12B\n" +
+	"\flist_pending\x18\xb9\x01 \x01(\v2\x1c.ledgerline.wire.ListPendingH\x00R\vlistPending\x12H\n" +
+	"\x0epending_values\x18\xba\x01 \x01(\v2\x1e.ledgerline.wire.PendingValuesH\x00R\rpendingValues\x12\x1e\n" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
 	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
 	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
@@ -1946,7 +1946,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x92\f\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x9f\f\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1980,8 +1980,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\btxn_vote\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnVoteH\x00R\atxnVote\x12\"\n" +
 	"\vtxn_aborted\x18\xc7\x01 \x01(\bH\x00R\n" +
 	"txnAborted\x122\n" +
-	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trail\x12;\n" +
-	"\ttestimony\x18\xbb\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimonyB\b\n" +
+	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trail\x12H\n" +
+	"\x0epending_values\x18\xbb\x01 \x01(\v2\x1e.ledgerline.wire.PendingValuesH\x00R\rpendingValuesB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -2036,8 +2036,8 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
 	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
 	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
-	(*Testify)(nil),                  // 37: ledgerline.wire.Testify
-	(*Testimony)(nil),                // 38: ledgerline.wire.Testimony
+	(*ListPending)(nil),              // 37: ledgerline.wire.ListPending
+	(*PendingValues)(nil),            // 38: ledgerline.wire.PendingValues
 	(*Pull)(nil),                     // 39: ledgerline.wire.Pull
 	(*api.ShardChangesRequest)(nil),  // 40: ledgerline.v1.ShardChangesRequest
 	(*api.LoadRequest)(nil),          // 41: ledgerline.v1.LoadRequest
@@ -2110,8 +2110,8 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
 	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
 	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	37, // 37: ledgerline.wire.Request.testify:type_name -> ledgerline.wire.Testify
-	38, // 38: ledgerline.wire.Request.testimony:type_name -> ledgerline.wire.Testimony
+	37, // 37: ledgerline.wire.Request.list_pending:type_name -> ledgerline.wire.ListPending
+	38, // 38: ledgerline.wire.Request.pending_values:type_name -> ledgerline.wire.PendingValues
 	39, // 39: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
 	40, // 40: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
 	41, // 41: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
@@ -2147,7 +2147,7 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	69, // 71: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
 	70, // 72: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
 	71, // 73: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
-	38, // 74: ledgerline.wire.Reply.testimony:type_name -> ledgerline.wire.Testimony
+	38, // 74: ledgerline.wire.Reply.pending_values:type_name -> ledgerline.wire.PendingValues
 	75, // [75:75] is the sub-list for method output_type
 	75, // [75:75] is the sub-list for method input_type
 	75, // [75:75] is the sub-list for extension type_name
@@ -2207,8 +2207,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
 		(*Request_AwaitOrListIntents)(nil),
-		(*Request_Testify)(nil),
-		(*Request_Testimony)(nil),
+		(*Request_ListPending)(nil),
+		(*Request_PendingValues)(nil),
 		(*Request_Reconcile)(nil),
 		(*Request_Pull)(nil),
 		(*Request_Changes)(nil),
@@ -2248,7 +2248,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_TxnVote)(nil),
 		(*Reply_TxnAborted)(nil),
 		(*Reply_Trail)(nil),
-		(*Reply_Testimony)(nil),
+		(*Reply_PendingValues)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -506,21 +506,21 @@ func (m *Request_AwaitOrListIntents) CloneVT() isRequest_Op {
 	return r
 }
 
-func (m *Request_Testify) CloneVT() isRequest_Op {
+func (m *Request_ListPending) CloneVT() isRequest_Op {
 	if m == nil {
-		return (*Request_Testify)(nil)
+		return (*Request_ListPending)(nil)
 	}
-	r := new(Request_Testify)
-	r.Testify = m.Testify.CloneVT()
+	r := new(Request_ListPending)
+	r.ListPending = m.ListPending.CloneVT()
 	return r
 }
 
-func (m *Request_Testimony) CloneVT() isRequest_Op {
+func (m *Request_PendingValues) CloneVT() isRequest_Op {
 	if m == nil {
-		return (*Request_Testimony)(nil)
+		return (*Request_PendingValues)(nil)
 	}
-	r := new(Request_Testimony)
-	r.Testimony = m.Testimony.CloneVT()
+	r := new(Request_PendingValues)
+	r.PendingValues = m.PendingValues.CloneVT()
 	return r
 }
 
@@ -1012,12 +1012,12 @@ func (m *Reply_Trail) CloneVT() isReply_Result {
 	return r
 }
 
-func (m *Reply_Testimony) CloneVT() isReply_Result {
+func (m *Reply_PendingValues) CloneVT() isReply_Result {
 	if m == nil {
-		return (*Reply_Testimony)(nil)
+		return (*Reply_PendingValues)(nil)
 	}
-	r := new(Reply_Testimony)
-	r.Testimony = m.Testimony.CloneVT()
+	r := new(Reply_PendingValues)
+	r.PendingValues = m.PendingValues.CloneVT()
 	return r
 }
 
@@ -2248,8 +2248,8 @@ func (this *Request_Wake) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
-func (this *Request_Testify) EqualVT(thatIface isRequest_Op) bool {
-	that, ok := thatIface.(*Request_Testify)
+func (this *Request_ListPending) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_ListPending)
 	if !ok {
 		return false
 	}
@@ -2259,12 +2259,12 @@ func (this *Request_Testify) EqualVT(thatIface isRequest_Op) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Testify, that.Testify; p != q {
+	if p, q := this.ListPending, that.ListPending; p != q {
 		if p == nil {
-			p = &Testify{}
+			p = &ListPending{}
 		}
 		if q == nil {
-			q = &Testify{}
+			q = &ListPending{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2273,8 +2273,8 @@ func (this *Request_Testify) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
-func (this *Request_Testimony) EqualVT(thatIface isRequest_Op) bool {
-	that, ok := thatIface.(*Request_Testimony)
+func (this *Request_PendingValues) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_PendingValues)
 	if !ok {
 		return false
 	}
@@ -2284,12 +2284,12 @@ func (this *Request_Testimony) EqualVT(thatIface isRequest_Op) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Testimony, that.Testimony; p != q {
+	if p, q := this.PendingValues, that.PendingValues; p != q {
 		if p == nil {
-			p = &Testimony{}
+			p = &PendingValues{}
 		}
 		if q == nil {
-			q = &Testimony{}
+			q = &PendingValues{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3050,8 +3050,8 @@ func (this *Reply_Reconcile) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
-func (this *Reply_Testimony) EqualVT(thatIface isReply_Result) bool {
-	that, ok := thatIface.(*Reply_Testimony)
+func (this *Reply_PendingValues) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_PendingValues)
 	if !ok {
 		return false
 	}
@@ -3061,12 +3061,12 @@ func (this *Reply_Testimony) EqualVT(thatIface isReply_Result) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Testimony, that.Testimony; p != q {
+	if p, q := this.PendingValues, that.PendingValues; p != q {
 		if p == nil {
-			p = &Testimony{}
+			p = &PendingValues{}
 		}
 		if q == nil {
-			q = &Testimony{}
+			q = &PendingValues{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4490,15 +4490,15 @@ func (m *Request_Wake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xb0
 	return len(dAtA) - i, nil
 }
-func (m *Request_Testify) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_ListPending) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_Testify) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_ListPending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Testify != nil {
-		size, err := m.Testify.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ListPending != nil {
+		size, err := m.ListPending.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4511,15 +4511,15 @@ func (m *Request_Testify) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_Testimony) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_PendingValues) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_PendingValues) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Testimony != nil {
-		size, err := m.Testimony.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PendingValues != nil {
+		size, err := m.PendingValues.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -5316,15 +5316,15 @@ func (m *Reply_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Reply_Testimony) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Reply_PendingValues) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reply_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Reply_PendingValues) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Testimony != nil {
-		size, err := m.Testimony.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PendingValues != nil {
+		size, err := m.PendingValues.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -6174,26 +6174,26 @@ func (m *Request_Wake) SizeVT() (n int) {
 	n += 3
 	return n
 }
-func (m *Request_Testify) SizeVT() (n int) {
+func (m *Request_ListPending) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Testify != nil {
-		l = m.Testify.SizeVT()
+	if m.ListPending != nil {
+		l = m.ListPending.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
-func (m *Request_Testimony) SizeVT() (n int) {
+func (m *Request_PendingValues) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Testimony != nil {
-		l = m.Testimony.SizeVT()
+	if m.PendingValues != nil {
+		l = m.PendingValues.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6619,14 +6619,14 @@ func (m *Reply_Reconcile) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Reply_Testimony) SizeVT() (n int) {
+func (m *Reply_PendingValues) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Testimony != nil {
-		l = m.Testimony.SizeVT()
+	if m.PendingValues != nil {
+		l = m.PendingValues.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9196,7 +9196,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Op = &Request_Wake{Wake: b}
 		case 185:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Testify", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ListPending", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9223,21 +9223,21 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Op.(*Request_Testify); ok {
-				if err := oneof.Testify.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Op.(*Request_ListPending); ok {
+				if err := oneof.ListPending.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Testify{}
+				v := &ListPending{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Op = &Request_Testify{Testify: v}
+				m.Op = &Request_ListPending{ListPending: v}
 			}
 			iNdEx = postIndex
 		case 186:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingValues", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9264,16 +9264,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Op.(*Request_Testimony); ok {
-				if err := oneof.Testimony.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Op.(*Request_PendingValues); ok {
+				if err := oneof.PendingValues.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Testimony{}
+				v := &PendingValues{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Op = &Request_Testimony{Testimony: v}
+				m.Op = &Request_PendingValues{PendingValues: v}
 			}
 			iNdEx = postIndex
 		case 187:
@@ -10721,7 +10721,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 187:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingValues", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10748,16 +10748,16 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Result.(*Reply_Testimony); ok {
-				if err := oneof.Testimony.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Result.(*Reply_PendingValues); ok {
+				if err := oneof.PendingValues.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Testimony{}
+				v := &PendingValues{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Result = &Reply_Testimony{Testimony: v}
+				m.Result = &Reply_PendingValues{PendingValues: v}
 			}
 			iNdEx = postIndex
 		case 195:

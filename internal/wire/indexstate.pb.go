@@ -44,7 +44,7 @@ type IndexCommand struct {
 	LoggedVector []*Incarnation `protobuf:"bytes,16,rep,name=logged_vector,json=loggedVector,proto3" json:"logged_vector,omitempty"`
 	// So many suspicions have proved groundless.
 	Cleared uint64 `protobuf:"varint,20,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	// The step's children take the place of its parents, whose checkpoints have reached their fences.
+	// The step's children take the place of its parents, whose checkpoints have reached their seals.
 	Cutover *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
 	// With `retired`: another build of the index enforces all that this one does.
 	Redundant bool `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`

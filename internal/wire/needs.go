@@ -67,7 +67,7 @@ func (r *Request) ServesLookups() bool {
 // GatherTime is how long an aggregator collects refreshes. Index shards send theirs at their first tick after a common time.
 const GatherTime = 75 * time.Millisecond
 
-// PullWait is how long a parent holds the pull of a child that has caught up, in case it is fenced meanwhile.
+// PullWait is how long a parent holds the pull of a child that has caught up, in case it is sealed meanwhile.
 const PullWait = 100 * time.Millisecond
 
 // MaxChangesWait is how long a base shard holds the request of a reader that has all its changes, at most.

@@ -22,28 +22,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type DepositStep_Kind int32
+type EscrowStep_Kind int32
 
 const (
 	// Names the run that stops.
-	DepositStep_TAKE DepositStep_Kind = 0
+	EscrowStep_TAKE EscrowStep_Kind = 0
 	// Names the run and its receipt, which is 0 if the witness declines.
-	DepositStep_TAKEN DepositStep_Kind = 1
+	EscrowStep_TAKEN EscrowStep_Kind = 1
 	// Names a receipt and a claimant.
-	DepositStep_CLAIM DepositStep_Kind = 2
+	EscrowStep_CLAIM EscrowStep_Kind = 2
 	// Names the receipt and whom it has been granted to, which is nobody if the witness has forgotten it.
-	DepositStep_CLAIMED DepositStep_Kind = 3
+	EscrowStep_CLAIMED EscrowStep_Kind = 3
 )
 
-// Enum value maps for DepositStep_Kind.
+// Enum value maps for EscrowStep_Kind.
 var (
-	DepositStep_Kind_name = map[int32]string{
+	EscrowStep_Kind_name = map[int32]string{
 		0: "TAKE",
 		1: "TAKEN",
 		2: "CLAIM",
 		3: "CLAIMED",
 	}
-	DepositStep_Kind_value = map[string]int32{
+	EscrowStep_Kind_value = map[string]int32{
 		"TAKE":    0,
 		"TAKEN":   1,
 		"CLAIM":   2,
@@ -51,30 +51,30 @@ var (
 	}
 )
 
-func (x DepositStep_Kind) Enum() *DepositStep_Kind {
-	p := new(DepositStep_Kind)
+func (x EscrowStep_Kind) Enum() *EscrowStep_Kind {
+	p := new(EscrowStep_Kind)
 	*p = x
 	return p
 }
 
-func (x DepositStep_Kind) String() string {
+func (x EscrowStep_Kind) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (DepositStep_Kind) Descriptor() protoreflect.EnumDescriptor {
+func (EscrowStep_Kind) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
 }
 
-func (DepositStep_Kind) Type() protoreflect.EnumType {
+func (EscrowStep_Kind) Type() protoreflect.EnumType {
 	return &file_internal_wire_replica_proto_enumTypes[0]
 }
 
-func (x DepositStep_Kind) Number() protoreflect.EnumNumber {
+func (x EscrowStep_Kind) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use DepositStep_Kind.Descriptor instead.
-func (DepositStep_Kind) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use EscrowStep_Kind.Descriptor instead.
+func (EscrowStep_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20, 0}
 }
 
@@ -1136,8 +1136,8 @@ type ReplicaMeta struct {
 	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
 	// The incarnation of its node in which it was last normal, or 0. While that lasts, its disk is no old copy.
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
-	// Only for the catalog: it has gone on by a canvass, and its node has yet to save a view that the leader has confirmed.
-	Canvassed bool `protobuf:"varint,41,opt,name=canvassed,proto3" json:"canvassed,omitempty"`
+	// Only for the catalog: it has gone on by a recovery poll, and its node has yet to save a view that the leader has confirmed.
+	RecoveryPolled bool `protobuf:"varint,41,opt,name=recovery_polled,json=recoveryPolled,proto3" json:"recovery_polled,omitempty"`
 	// It has recovered under a view that had written it off, so a restore has brought it back, and its group may need it.
 	Revived bool `protobuf:"varint,120,opt,name=revived,proto3" json:"revived,omitempty"`
 	// While it holds nothing: the restarts of a replica that it has found to be of the shard's present history.
@@ -1256,9 +1256,9 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 	return 0
 }
 
-func (x *ReplicaMeta) GetCanvassed() bool {
+func (x *ReplicaMeta) GetRecoveryPolled() bool {
 	if x != nil {
-		return x.Canvassed
+		return x.RecoveryPolled
 	}
 	return false
 }
@@ -1616,7 +1616,7 @@ type NodeMeta struct {
 	SavedView uint64 `protobuf:"varint,5,opt,name=saved_view,json=savedView,proto3" json:"saved_view,omitempty"`
 	// Since the incarnation began, the saved view has been found to list no revoked API key.
 	KeysConfirmed bool `protobuf:"varint,40,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"`
-	// The nodes that a canvass last bound this one to heed, and the version of its view then.
+	// The nodes that a recovery poll last bound this one to heed, and the version of its view then.
 	BoundTo []api.NodeID `protobuf:"varint,50,rep,packed,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
 	BoundAt uint64       `protobuf:"varint,51,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
 	// A gap may have taken the whole log of any replica up to this one. It is the highest id until a view has been confirmed since.
@@ -1629,8 +1629,8 @@ type NodeMeta struct {
 	// Set from a planned stop until the next start has redeemed it, or failed to.
 	Ticket *Ticket `protobuf:"bytes,185,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Those that it holds as a witness.
-	Deposits []*Deposit `protobuf:"bytes,186,rep,name=deposits,proto3" json:"deposits,omitempty"`
-	// The peers that had left a deposit, with whichever witnesses, when they were last heard.
+	Escrows []*Escrow `protobuf:"bytes,186,rep,name=escrows,proto3" json:"escrows,omitempty"`
+	// The peers that had left an escrow, with whichever witnesses, when they were last heard.
 	PlannedStops []api.NodeID `protobuf:"varint,187,rep,packed,name=planned_stops,json=plannedStops,proto3" json:"planned_stops,omitempty"`
 	// How far its partners had got, from data format 6 on.
 	Heard         []*HeardStamp `protobuf:"bytes,410,rep,name=heard,proto3" json:"heard,omitempty"`
@@ -1745,9 +1745,9 @@ func (x *NodeMeta) GetTicket() *Ticket {
 	return nil
 }
 
-func (x *NodeMeta) GetDeposits() []*Deposit {
+func (x *NodeMeta) GetEscrows() []*Escrow {
 	if x != nil {
-		return x.Deposits
+		return x.Escrows
 	}
 	return nil
 }
@@ -1828,7 +1828,7 @@ func (x *HeardStamp) GetTaken() uint64 {
 	return 0
 }
 
-// Ticket says where a run has deposited its marker. See package deposit.
+// Ticket says where a run has escrowed its marker. See package escrow.
 type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1942,8 +1942,8 @@ func (x *Receipt) GetId() uint64 {
 	return 0
 }
 
-// Deposit is a witness's record of a planned stop.
-type Deposit struct {
+// Escrow is a witness's record of a planned stop.
+type Escrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  api.NodeID             `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
@@ -1955,20 +1955,20 @@ type Deposit struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Deposit) Reset() {
-	*x = Deposit{}
+func (x *Escrow) Reset() {
+	*x = Escrow{}
 	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Deposit) String() string {
+func (x *Escrow) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Deposit) ProtoMessage() {}
+func (*Escrow) ProtoMessage() {}
 
-func (x *Deposit) ProtoReflect() protoreflect.Message {
+func (x *Escrow) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1980,62 +1980,62 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
-func (*Deposit) Descriptor() ([]byte, []int) {
+// Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
+func (*Escrow) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Deposit) GetNode() api.NodeID {
+func (x *Escrow) GetNode() api.NodeID {
 	if x != nil {
 		return x.Node
 	}
 	return 0
 }
 
-func (x *Deposit) GetRun() uint64 {
+func (x *Escrow) GetRun() uint64 {
 	if x != nil {
 		return x.Run
 	}
 	return 0
 }
 
-func (x *Deposit) GetReceipt() uint64 {
+func (x *Escrow) GetReceipt() uint64 {
 	if x != nil {
 		return x.Receipt
 	}
 	return 0
 }
 
-func (x *Deposit) GetClaimant() uint64 {
+func (x *Escrow) GetClaimant() uint64 {
 	if x != nil {
 		return x.Claimant
 	}
 	return 0
 }
 
-// DepositStep goes between a node and one of its witnesses.
-type DepositStep struct {
+// EscrowStep goes between a node and one of its witnesses.
+type EscrowStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          DepositStep_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.DepositStep_Kind" json:"kind,omitempty"`
-	Deposit       *Deposit               `protobuf:"bytes,2,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Kind          EscrowStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.EscrowStep_Kind" json:"kind,omitempty"`
+	Escrow        *Escrow                `protobuf:"bytes,2,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DepositStep) Reset() {
-	*x = DepositStep{}
+func (x *EscrowStep) Reset() {
+	*x = EscrowStep{}
 	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DepositStep) String() string {
+func (x *EscrowStep) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DepositStep) ProtoMessage() {}
+func (*EscrowStep) ProtoMessage() {}
 
-func (x *DepositStep) ProtoReflect() protoreflect.Message {
+func (x *EscrowStep) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2047,21 +2047,21 @@ func (x *DepositStep) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DepositStep.ProtoReflect.Descriptor instead.
-func (*DepositStep) Descriptor() ([]byte, []int) {
+// Deprecated: Use EscrowStep.ProtoReflect.Descriptor instead.
+func (*EscrowStep) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *DepositStep) GetKind() DepositStep_Kind {
+func (x *EscrowStep) GetKind() EscrowStep_Kind {
 	if x != nil {
 		return x.Kind
 	}
-	return DepositStep_TAKE
+	return EscrowStep_TAKE
 }
 
-func (x *DepositStep) GetDeposit() *Deposit {
+func (x *EscrowStep) GetEscrow() *Escrow {
 	if x != nil {
-		return x.Deposit
+		return x.Escrow
 	}
 	return nil
 }
@@ -2808,8 +2808,8 @@ type PeerHeartbeat struct {
 	Wanted bool `protobuf:"varint,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender is about to stop, and wants no leadership.
 	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	// It has deposited its marker, and so will come back with a disk that is known to be current.
-	Deposited bool `protobuf:"varint,185,opt,name=deposited,proto3" json:"deposited,omitempty"`
+	// It has escrowed its marker, and so will come back with a disk that is known to be current.
+	Escrowed bool `protobuf:"varint,185,opt,name=escrowed,proto3" json:"escrowed,omitempty"`
 	// The sender is busy, and its next heartbeat will follow soon.
 	Fast bool `protobuf:"varint,9,opt,name=fast,proto3" json:"fast,omitempty"`
 	// The sender is idle, and its next heartbeat will come later than usual.
@@ -2892,9 +2892,9 @@ func (x *PeerHeartbeat) GetStopping() bool {
 	return false
 }
 
-func (x *PeerHeartbeat) GetDeposited() bool {
+func (x *PeerHeartbeat) GetEscrowed() bool {
 	if x != nil {
-		return x.Deposited
+		return x.Escrowed
 	}
 	return false
 }
@@ -3079,7 +3079,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vcopied_from\x18\x0f \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
 	"copiedFrom\x12\x1f\n" +
 	"\vcopy_cursor\x18\x10 \x01(\fR\n" +
-	"copyCursor\"\xa0\a\n" +
+	"copyCursor\"\xab\a\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -3088,8 +3088,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
-	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
-	"\tcanvassed\x18) \x01(\bR\tcanvassed\x12\x18\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12'\n" +
+	"\x0frecovery_polled\x18) \x01(\bR\x0erecoveryPolled\x12\x18\n" +
 	"\arevived\x18x \x01(\bR\arevived\x124\n" +
 	"\brestarts\x18* \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x128\n" +
 	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12\x16\n" +
@@ -3124,7 +3124,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc7\x04\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc4\x04\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3139,8 +3139,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"notMissing\x12\x1e\n" +
 	"\vgiven_up_by\x18F \x01(\x06R\tgivenUpBy\x12(\n" +
 	"\bgiven_up\x18G \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x120\n" +
-	"\x06ticket\x18\xb9\x01 \x01(\v2\x17.ledgerline.wire.TicketR\x06ticket\x125\n" +
-	"\bdeposits\x18\xba\x01 \x03(\v2\x18.ledgerline.wire.DepositR\bdeposits\x120\n" +
+	"\x06ticket\x18\xb9\x01 \x01(\v2\x17.ledgerline.wire.TicketR\x06ticket\x122\n" +
+	"\aescrows\x18\xba\x01 \x03(\v2\x17.ledgerline.wire.EscrowR\aescrows\x120\n" +
 	"\rplanned_stops\x18\xbb\x01 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\fplannedStops\x122\n" +
 	"\x05heard\x18\x9a\x03 \x03(\v2\x1b.ledgerline.wire.HeardStampR\x05heard\"X\n" +
@@ -3157,16 +3157,17 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aReceipt\x12$\n" +
 	"\awitness\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\awitness\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"q\n" +
-	"\aDeposit\x12\x1e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"p\n" +
+	"\x06Escrow\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\x06R\areceipt\x12\x1a\n" +
-	"\bclaimant\x18\x04 \x01(\x06R\bclaimant\"\xad\x01\n" +
-	"\vDepositStep\x125\n" +
-	"\x04kind\x18\x01 \x01(\x0e2!.ledgerline.wire.DepositStep.KindR\x04kind\x122\n" +
-	"\adeposit\x18\x02 \x01(\v2\x18.ledgerline.wire.DepositR\adeposit\"3\n" +
+	"\bclaimant\x18\x04 \x01(\x06R\bclaimant\"\xa8\x01\n" +
+	"\n" +
+	"EscrowStep\x124\n" +
+	"\x04kind\x18\x01 \x01(\x0e2 .ledgerline.wire.EscrowStep.KindR\x04kind\x12/\n" +
+	"\x06escrow\x18\x02 \x01(\v2\x17.ledgerline.wire.EscrowR\x06escrow\"3\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04TAKE\x10\x00\x12\t\n" +
 	"\x05TAKEN\x10\x01\x12\t\n" +
@@ -3238,13 +3239,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
 	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
-	"\treception\x18\x06 \x01(\x06R\treception\"\xab\x03\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xa9\x03\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstopping\x12\x1d\n" +
-	"\tdeposited\x18\xb9\x01 \x01(\bR\tdeposited\x12\x12\n" +
+	"\bstopping\x18\b \x01(\bR\bstopping\x12\x1b\n" +
+	"\bescrowed\x18\xb9\x01 \x01(\bR\bescrowed\x12\x12\n" +
 	"\x04fast\x18\t \x01(\bR\x04fast\x12\x19\n" +
 	"\aresting\x18\x89\x02 \x01(\bR\aresting\x12-\n" +
 	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
@@ -3273,7 +3274,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(DepositStep_Kind)(0),   // 0: ledgerline.wire.DepositStep.Kind
+	(EscrowStep_Kind)(0),    // 0: ledgerline.wire.EscrowStep.Kind
 	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 2: ledgerline.wire.RaftEntry
 	(*ReadIndex)(nil),       // 3: ledgerline.wire.ReadIndex
@@ -3293,8 +3294,8 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*HeardStamp)(nil),      // 17: ledgerline.wire.HeardStamp
 	(*Ticket)(nil),          // 18: ledgerline.wire.Ticket
 	(*Receipt)(nil),         // 19: ledgerline.wire.Receipt
-	(*Deposit)(nil),         // 20: ledgerline.wire.Deposit
-	(*DepositStep)(nil),     // 21: ledgerline.wire.DepositStep
+	(*Escrow)(nil),          // 20: ledgerline.wire.Escrow
+	(*EscrowStep)(nil),      // 21: ledgerline.wire.EscrowStep
 	(*Incarnation)(nil),     // 22: ledgerline.wire.Incarnation
 	(*CrashVector)(nil),     // 23: ledgerline.wire.CrashVector
 	(*RejoinQuery)(nil),     // 24: ledgerline.wire.RejoinQuery
@@ -3338,11 +3339,11 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	2,  // 25: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
 	22, // 26: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
 	18, // 27: ledgerline.wire.NodeMeta.ticket:type_name -> ledgerline.wire.Ticket
-	20, // 28: ledgerline.wire.NodeMeta.deposits:type_name -> ledgerline.wire.Deposit
+	20, // 28: ledgerline.wire.NodeMeta.escrows:type_name -> ledgerline.wire.Escrow
 	17, // 29: ledgerline.wire.NodeMeta.heard:type_name -> ledgerline.wire.HeardStamp
 	19, // 30: ledgerline.wire.Ticket.receipts:type_name -> ledgerline.wire.Receipt
-	0,  // 31: ledgerline.wire.DepositStep.kind:type_name -> ledgerline.wire.DepositStep.Kind
-	20, // 32: ledgerline.wire.DepositStep.deposit:type_name -> ledgerline.wire.Deposit
+	0,  // 31: ledgerline.wire.EscrowStep.kind:type_name -> ledgerline.wire.EscrowStep.Kind
+	20, // 32: ledgerline.wire.EscrowStep.escrow:type_name -> ledgerline.wire.Escrow
 	22, // 33: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
 	33, // 34: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
 	8,  // 35: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage

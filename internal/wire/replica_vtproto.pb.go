@@ -389,7 +389,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Founders = m.Founders.CloneVT()
 	r.Damaged = m.Damaged
 	r.NormalIn = m.NormalIn
-	r.Canvassed = m.Canvassed
+	r.RecoveryPolled = m.RecoveryPolled
 	r.Revived = m.Revived
 	r.Informant = m.Informant.CloneVT()
 	r.Rejoining = m.Rejoining
@@ -548,12 +548,12 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 		copy(tmpContainer, rhs)
 		r.GivenUp = tmpContainer
 	}
-	if rhs := m.Deposits; rhs != nil {
-		tmpContainer := make([]*Deposit, len(rhs))
+	if rhs := m.Escrows; rhs != nil {
+		tmpContainer := make([]*Escrow, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Deposits = tmpContainer
+		r.Escrows = tmpContainer
 	}
 	if rhs := m.PlannedStops; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
@@ -644,11 +644,11 @@ func (m *Receipt) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Deposit) CloneVT() *Deposit {
+func (m *Escrow) CloneVT() *Escrow {
 	if m == nil {
-		return (*Deposit)(nil)
+		return (*Escrow)(nil)
 	}
-	r := new(Deposit)
+	r := new(Escrow)
 	r.Node = m.Node
 	r.Run = m.Run
 	r.Receipt = m.Receipt
@@ -660,17 +660,17 @@ func (m *Deposit) CloneVT() *Deposit {
 	return r
 }
 
-func (m *Deposit) CloneMessageVT() proto.Message {
+func (m *Escrow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DepositStep) CloneVT() *DepositStep {
+func (m *EscrowStep) CloneVT() *EscrowStep {
 	if m == nil {
-		return (*DepositStep)(nil)
+		return (*EscrowStep)(nil)
 	}
-	r := new(DepositStep)
+	r := new(EscrowStep)
 	r.Kind = m.Kind
-	r.Deposit = m.Deposit.CloneVT()
+	r.Escrow = m.Escrow.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -678,7 +678,7 @@ func (m *DepositStep) CloneVT() *DepositStep {
 	return r
 }
 
-func (m *DepositStep) CloneMessageVT() proto.Message {
+func (m *EscrowStep) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -941,7 +941,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Hearing = m.Hearing
 	r.Wanted = m.Wanted
 	r.Stopping = m.Stopping
-	r.Deposited = m.Deposited
+	r.Escrowed = m.Escrowed
 	r.Fast = m.Fast
 	r.Resting = m.Resting
 	r.Disk = m.Disk
@@ -1592,7 +1592,7 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.Shelved != that.Shelved {
 		return false
 	}
-	if this.Canvassed != that.Canvassed {
+	if this.RecoveryPolled != that.RecoveryPolled {
 		return false
 	}
 	if len(this.Restarts) != len(that.Restarts) {
@@ -1829,17 +1829,17 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 	if !this.Ticket.EqualVT(that.Ticket) {
 		return false
 	}
-	if len(this.Deposits) != len(that.Deposits) {
+	if len(this.Escrows) != len(that.Escrows) {
 		return false
 	}
-	for i, vx := range this.Deposits {
-		vy := that.Deposits[i]
+	for i, vx := range this.Escrows {
+		vy := that.Escrows[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Deposit{}
+				p = &Escrow{}
 			}
 			if q == nil {
-				q = &Deposit{}
+				q = &Escrow{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1968,7 +1968,7 @@ func (this *Receipt) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Deposit) EqualVT(that *Deposit) bool {
+func (this *Escrow) EqualVT(that *Escrow) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1989,14 +1989,14 @@ func (this *Deposit) EqualVT(that *Deposit) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Deposit) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Deposit)
+func (this *Escrow) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Escrow)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *DepositStep) EqualVT(that *DepositStep) bool {
+func (this *EscrowStep) EqualVT(that *EscrowStep) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -2005,14 +2005,14 @@ func (this *DepositStep) EqualVT(that *DepositStep) bool {
 	if this.Kind != that.Kind {
 		return false
 	}
-	if !this.Deposit.EqualVT(that.Deposit) {
+	if !this.Escrow.EqualVT(that.Escrow) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *DepositStep) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*DepositStep)
+func (this *EscrowStep) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EscrowStep)
 	if !ok {
 		return false
 	}
@@ -2448,7 +2448,7 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 	if this.Disk != that.Disk {
 		return false
 	}
-	if this.Deposited != that.Deposited {
+	if this.Escrowed != that.Escrowed {
 		return false
 	}
 	if this.Strained != that.Strained {
@@ -3595,9 +3595,9 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
-	if m.Canvassed {
+	if m.RecoveryPolled {
 		i--
-		if m.Canvassed {
+		if m.RecoveryPolled {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4033,9 +4033,9 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
-	if len(m.Deposits) > 0 {
-		for iNdEx := len(m.Deposits) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Deposits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Escrows) > 0 {
+		for iNdEx := len(m.Escrows) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Escrows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -4330,7 +4330,7 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Deposit) MarshalVT() (dAtA []byte, err error) {
+func (m *Escrow) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4343,12 +4343,12 @@ func (m *Deposit) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Deposit) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Escrow) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Deposit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Escrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4386,7 +4386,7 @@ func (m *Deposit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DepositStep) MarshalVT() (dAtA []byte, err error) {
+func (m *EscrowStep) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4399,12 +4399,12 @@ func (m *DepositStep) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DepositStep) MarshalToVT(dAtA []byte) (int, error) {
+func (m *EscrowStep) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DepositStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *EscrowStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4416,8 +4416,8 @@ func (m *DepositStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Deposit != nil {
-		size, err := m.Deposit.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Escrow != nil {
+		size, err := m.Escrow.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -5224,9 +5224,9 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.Deposited {
+	if m.Escrowed {
 		i--
-		if m.Deposited {
+		if m.Escrowed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5832,7 +5832,7 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.Shelved {
 		n += 3
 	}
-	if m.Canvassed {
+	if m.RecoveryPolled {
 		n += 3
 	}
 	if len(m.Restarts) > 0 {
@@ -5998,8 +5998,8 @@ func (m *NodeMeta) SizeVT() (n int) {
 		l = m.Ticket.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Deposits) > 0 {
-		for _, e := range m.Deposits {
+	if len(m.Escrows) > 0 {
+		for _, e := range m.Escrows {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6079,7 +6079,7 @@ func (m *Receipt) SizeVT() (n int) {
 	return n
 }
 
-func (m *Deposit) SizeVT() (n int) {
+func (m *Escrow) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6101,7 +6101,7 @@ func (m *Deposit) SizeVT() (n int) {
 	return n
 }
 
-func (m *DepositStep) SizeVT() (n int) {
+func (m *EscrowStep) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6110,8 +6110,8 @@ func (m *DepositStep) SizeVT() (n int) {
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
-	if m.Deposit != nil {
-		l = m.Deposit.SizeVT()
+	if m.Escrow != nil {
+		l = m.Escrow.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6460,7 +6460,7 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.Disk != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
-	if m.Deposited {
+	if m.Escrowed {
 		n += 3
 	}
 	if m.Strained {
@@ -9437,7 +9437,7 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Shelved = bool(v != 0)
 		case 41:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Canvassed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryPolled", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9454,7 +9454,7 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Canvassed = bool(v != 0)
+			m.RecoveryPolled = bool(v != 0)
 		case 42:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restarts", wireType)
@@ -10519,7 +10519,7 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 186:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deposits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrows", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10546,8 +10546,8 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Deposits = append(m.Deposits, &Deposit{})
-			if err := m.Deposits[len(m.Deposits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Escrows = append(m.Escrows, &Escrow{})
+			if err := m.Escrows[len(m.Escrows)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10988,7 +10988,7 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Deposit) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Escrow) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11011,10 +11011,10 @@ func (m *Deposit) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Deposit: wiretype end group for non-group")
+			return fmt.Errorf("proto: Escrow: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Deposit: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Escrow: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11088,7 +11088,7 @@ func (m *Deposit) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DepositStep) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *EscrowStep) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11111,10 +11111,10 @@ func (m *DepositStep) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DepositStep: wiretype end group for non-group")
+			return fmt.Errorf("proto: EscrowStep: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DepositStep: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: EscrowStep: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -11131,14 +11131,14 @@ func (m *DepositStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Kind |= DepositStep_Kind(b&0x7F) << shift
+				m.Kind |= EscrowStep_Kind(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deposit", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11165,10 +11165,10 @@ func (m *DepositStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Deposit == nil {
-				m.Deposit = &Deposit{}
+			if m.Escrow == nil {
+				m.Escrow = &Escrow{}
 			}
-			if err := m.Deposit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Escrow.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -13329,7 +13329,7 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 185:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deposited", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrowed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13346,7 +13346,7 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Deposited = bool(v != 0)
+			m.Escrowed = bool(v != 0)
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Strained", wireType)

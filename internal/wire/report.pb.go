@@ -315,8 +315,8 @@ type BaseReport struct {
 	StalledBy string      `protobuf:"bytes,47,opt,name=stalled_by,json=stalledBy,proto3" json:"stalled_by,omitempty"`
 	// It is a parent whose dirty log has outgrown its bound, so that its children cannot follow it.
 	DirtyLogFull bool `protobuf:"varint,43,opt,name=dirty_log_full,json=dirtyLogFull,proto3" json:"dirty_log_full,omitempty"`
-	// It is a parent that has logged its fence.
-	Fenced bool `protobuf:"varint,44,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// It is a parent that has logged its seal.
+	Sealed bool `protobuf:"varint,44,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// It is a child that serves, and whose parents are still listed. These replicas' logs have all its rows.
 	Filled []api.ReplicaID `protobuf:"varint,45,rep,packed,name=filled,proto3" json:"filled,omitempty"`
 	// Of the changes that it keeps for a feed or a backup.
@@ -439,9 +439,9 @@ func (x *BaseReport) GetDirtyLogFull() bool {
 	return false
 }
 
-func (x *BaseReport) GetFenced() bool {
+func (x *BaseReport) GetSealed() bool {
 	if x != nil {
-		return x.Fenced
+		return x.Sealed
 	}
 	return false
 }
@@ -753,7 +753,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
 	"stalled_by\x18/ \x01(\tR\tstalledBy\x12$\n" +
 	"\x0edirty_log_full\x18+ \x01(\bR\fdirtyLogFull\x12\x16\n" +
-	"\x06fenced\x18, \x01(\bR\x06fenced\x12%\n" +
+	"\x06sealed\x18, \x01(\bR\x06sealed\x12%\n" +
 	"\x06filled\x18- \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06filled\x12%\n" +
 	"\x0ecaptured_bytes\x182 \x01(\x04R\rcapturedBytes\"\x95\x01\n" +
 	"\n" +

@@ -131,7 +131,7 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.StalledAt = m.StalledAt
 	r.StalledBy = m.StalledBy
 	r.DirtyLogFull = m.DirtyLogFull
-	r.Fenced = m.Fenced
+	r.Sealed = m.Sealed
 	r.CapturedBytes = m.CapturedBytes
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
@@ -514,7 +514,7 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 	if this.DirtyLogFull != that.DirtyLogFull {
 		return false
 	}
-	if this.Fenced != that.Fenced {
+	if this.Sealed != that.Sealed {
 		return false
 	}
 	if len(this.Filled) != len(that.Filled) {
@@ -1203,9 +1203,9 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
-	if m.Fenced {
+	if m.Sealed {
 		i--
-		if m.Fenced {
+		if m.Sealed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1787,7 +1787,7 @@ func (m *BaseReport) SizeVT() (n int) {
 	if m.DirtyLogFull {
 		n += 3
 	}
-	if m.Fenced {
+	if m.Sealed {
 		n += 3
 	}
 	if len(m.Filled) > 0 {
@@ -3270,7 +3270,7 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.DirtyLogFull = bool(v != 0)
 		case 44:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3287,7 +3287,7 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Fenced = bool(v != 0)
+			m.Sealed = bool(v != 0)
 		case 45:
 			if wireType == 0 {
 				var v api.ReplicaID

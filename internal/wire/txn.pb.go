@@ -132,7 +132,7 @@ func (TxnVote_Retreat) EnumDescriptor() ([]byte, []int) {
 type TxnID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Home  api.ShardID            `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	// A random id of the home's leader. A term would be used again if the shard were set back.
+	// A random id of the home's leader. A term would be used again if the shard were rolled back.
 	Leader        uint64 `protobuf:"fixed64,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -6,6 +6,6 @@
 
 **The fix.** Its binding runs out once a member of the catalog canvasses again by a later copy.
 
-**The test.** `TestANodeThatWentOnJoinsTheNextCanvass`.
+**The test.** `TestANodeThatWentOnJoinsTheNextRecoveryPoll`.
 
 **The cost.** None. That restart takes up to ten seconds more.

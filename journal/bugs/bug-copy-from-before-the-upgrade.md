@@ -6,6 +6,6 @@
 
 **Fix.** Such a store is *unproven*. It counts as the node's own only if the marker in memory vouches for its log, as in a rolling upgrade. Otherwise it counts as a copy, and catches up beside a majority.
 
-**Test.** `TestAStoreWithoutABirthmarkIsACopyOnlyIfItMustHaveOne`, whose case of format 3 had demanded the opposite. `TestADirectoryOfTheLastReleaseOpensInPlace` unpacks a copy, and now adopts it.
+**Test.** `TestAStoreWithoutAFingerprintIsACopyOnlyIfItMustHaveOne`, whose case of format 3 had demanded the opposite. `TestADirectoryOfTheLastReleaseOpensInPlace` unpacks a copy, and now adopts it.
 
 **Cost.** If most nodes reboot into the new program together, or a lone node does, each needs `adopt` once.

@@ -12,5 +12,5 @@ asked nobody, and led a term that had been led already.
 deposit, and that start then counts as a reboot. The gap stays open while the catalog is down, since it then records no
 incarnation.
 
-**Test.** `TestSnapshotsDoNotRedeemTheDepositsOfClaimsThatTimedOut` failed before. `deposit.pml` breaks under `-DNO_VOIDING`; it
+**Test.** `TestSnapshotsDoNotRedeemTheEscrowsOfClaimsThatTimedOut` failed before. `deposit.pml` breaks under `-DNO_VOIDING`; it
 has the witnesses learn at once.

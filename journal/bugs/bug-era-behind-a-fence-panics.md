@@ -5,4 +5,4 @@
 **The cause.** A leader that proposes an era asks its indexes at once whether they agree. If the fence of a split is applied first, the era only falls due, and the shard may have none at all.
 The next tick ends the asking, but a unique index's answer came before that, and was compared with the last era.
 
-**The fix.** A fenced shard takes no answer for agreement. `TestAnIndexMayAnswerAParentWhoseFenceHasOvertakenItsFirstEra` holds that.
+**The fix.** A fenced shard takes no answer for agreement. `TestAnIndexMayAnswerAParentWhoseSealHasOvertakenItsFirstEra` holds that.

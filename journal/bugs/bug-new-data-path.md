@@ -17,7 +17,7 @@ over. No fault is needed: only a write that is applied between the last tick and
 marks, transactions that follow a write, and a failover. That both index shards had lost the same change pointed to
 the source, and a search for every use of `subscriber` found it.
 
-**The fix.** The parent pushes what it has gathered first. `TestAParentsFenceDoesNotOvertakeItsGatheredChanges` and the
+**The fix.** The parent pushes what it has gathered first. `TestAParentsSealDoesNotOvertakeItsGatheredChanges` and the
 planted `fence-overtakes-gathered-changes` hold it. A first form of the test passed without the fix, since the tick that
 proposes the fence also pushes. The write has to be in the log by then, and not yet applied.
 

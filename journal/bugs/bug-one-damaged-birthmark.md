@@ -6,7 +6,7 @@
 We had [rejected that](bug-recovery-cases-that-stay.md), since a backup by 0.1.0 has no spare, and so leaves the live one in place when it is put over the files.
 But such a restore also takes the data format back. So a spare counts only from format 5 on. `model/spare.pml`, which was written with the code, breaks without that rule.
 
-**Tests.** `TestANodesOwnDirectoryOutlastsOneDamagedBirthmark` was an expected failure. It also tries six directories that must still count as copies, and has a planted bug.
-`TestANodeWithADamagedBirthmarkCatchesUpUnaided` now damages both files.
+**Tests.** `TestANodesOwnDirectoryOutlastsOneDamagedFingerprint` was an expected failure. It also tries six directories that must still count as copies, and has a planted bug.
+`TestANodeWithADamagedFingerprintCatchesUpUnaided` now damages both files.
 
 **Cost.** One more sync for each renewal. That is one in 5 s, or one for each commit on a file system without watermarks.

@@ -12,4 +12,4 @@
 
 **Cost.** One machine that does not come back from a power cut of the catalog's machines stops every shard until one `give-up`, in a cluster of any size.
 
-**Tests.** `TestACanvassHearsAMachineThatIsSlowToBoot`, `TestACanvassWaitsForEveryNode`, `TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp`, `TestACanvassWaitsForANodeThatIsGivenUpAndEmpty`, S4 of `test/outside`, and `model/dark.pml`. They replace the tests that demanded the old rule. In the tests of sign-ups beside a stalled shard, the machine now goes dark just after it has answered the catalog.
+**Tests.** `TestARecoveryPollHearsAMachineThatIsSlowToBoot`, `TestARecoveryPollWaitsForEveryNode`, `TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp`, `TestARecoveryPollWaitsForANodeThatIsGivenUpAndEmpty`, S4 of `test/outside`, and `model/dark.pml`. They replace the tests that demanded the old rule. In the tests of sign-ups beside a stalled shard, the machine now goes dark just after it has answered the catalog.

@@ -10,4 +10,4 @@ failed. An earlier burst made the split take 40 s instead of 4.
 **Fix.** A round takes 512 KiB of it, and behind the fence no further round is made for its sake. What is left then is lost to
 `partial-transactions`, whose `complete_since` already lies after a parent's last entry.
 
-**Test.** `TestASplitMakesNoRoundBehindItsFenceForATrail`.
+**Test.** `TestASplitMakesNoRoundBehindItsSealForATrail`.

@@ -18,7 +18,7 @@
 
 Reading the whole change log in one answer was rejected: up to 256 MiB would hold up a lane, twice a second.
 
-**Tests.** `TestARebootedReplicaTestifiesPastManyUpdatesOfAnotherIndex` was the expected failure. `TestSignUpsGoOnThoughATestimonyTakesSeveralParts` plays the whole story, and `TestWhichLoggedDefinitionsATestimonyReadsPast` the third and fourth rows. `TestSignUpsGoOnBesideAParentThatStallsAtItsCutover` has the last, and `model/testimony_log.pml` the rule for a fence. The second row has no test of its own.
+**Tests.** `TestARebootedReplicaListsPendingPastManyUpdatesOfAnotherIndex` was the expected failure. `TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts` plays the whole story, and `TestWhichLoggedDefinitionsAPendingValueReportReadsPast` the third and fourth rows. `TestSignUpsGoOnBesideAParentThatStallsAtItsCutover` has the last, and `model/testimony_log.pml` the rule for a fence. The second row has no test of its own.
 
 **Other seeds.** With `-shift` 17 and 46, of 0 to 47, the first of those stories ends with "a new value is refused". There the 20 large writes took about 2 s, so a busy log's trim
 came before the power cut: both survivors had trimmed through LSN 5 or 21, and the index's snapshots had checkpoint 0. All three of the index's replicas had then lost what they had

@@ -11,7 +11,7 @@ second, a clone of the stopped disk may have redeemed the deposit at the silent 
 
 **Fix.** None. Both tries failed in the simulation. With the stopped node demoted at once, a partner's death during a planned
 reboot stops the shard until an operator acts, which is worse than a wait for a node that is coming back. If a start with the
-marker needs no grants, the second case serves, but all four cases of `TestOnlyOneDiskRedeemsADeposit` break, two of them with two
+marker needs no grants, the second case serves, but all four cases of `TestOnlyOneDiskRedeemsAnEscrow` break, two of them with two
 leaders in one term.
 
 **Test.** `TestAMajorityServesBesideAPlannedStop` has both as expected failures.

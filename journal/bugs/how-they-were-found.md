@@ -22,11 +22,11 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | The key for monitoring could read every record. Any key saw every table's schema, and admins the hashes of all keys. | The table of rights in the test was written from the code, and asked only who is refused, not what a reply shows. | `*:metrics`. A delta is built from what the caller may see. | `TestSecurity`, `TestAKeySeesOnlyItsOwnTables`, `TestNobodySeesAHash` |
 | Exports could be read by every user of the machine, and their temporary files had names that could be guessed. | No test looked at a file's mode. | Private files under random names. | `TestWrittenFilesArePrivateThroughout` |
 | A drop stopped waiting for a shard that was cut off after 5 s, or 2 s for an index, and freed the name. That side went on serving the old table, and acknowledged writes that then vanished. An old unique index denied a record, with its token and a lag of 0. | No test dropped a table under faults or used a name twice, and the checker could not read such a history. One test demanded the timeout. | A drop waits for a fence in every shard ([dropping](../features/dropping.md)). | `TestADropWaitsForAShardThatIsCutOff`; planted `table-drop-times-out`, `table-drop-forgets-indexes`, `index-drop-times-out` |
-| A `duplicate` came from an index whose drop had been acknowledged: by the same timeout, or because a second drop said `not_found` while the first was under way. | The checker let any unique index of the run explain a `duplicate`, whenever it had existed. | The drop waits for every base shard, and a second one joins it. | `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `duplicate-from-dropped-index` |
+| A `duplicate` came from an index whose drop had been acknowledged: by the same timeout, or because a second drop said `not_found` while the first was under way. | The checker let any unique index of the run explain a `duplicate`, whenever it had existed. | The drop waits for every base shard, and a second one joins it. | `TestAnIndexKeepsItsNameUntilEveryShardIsSealed`; planted `duplicate-from-dropped-index` |
 | A table or an index was `not_found` as soon as its drop began, while shards that had not heard still served it. | As above. | It is `unavailable` until the drop has ended. | Planted `dropping-table-not-found`, `dropping-index-not-found` |
 | A follower that had heard of no fence went on answering lookups in a dropped unique index, and so in place of its successor. Found by reading. | The checker took any answer of a dropped index, if the record had the value. | The base shard refuses reads for a build that it no longer keeps. | `TestAReplicaThatNeverHearsOfTheDropFindsNoRecord`; planted `lookup-outlives-its-index` |
 | A unique rebuild that failed, or was dropped, let records gain values while a shard of the build before it could still deny them. A drop forgot that build altogether. Found by reading. | Only the way to `ready` had been thought through. | The builds of one name go oldest first. | `TestAUniqueRebuildNeverFails`, `TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing`, `TestADropWaitsForTheBuildThatARebuildReplaced` |
-| While a unique index was being dropped, one base shard took a duplicate, and a stranded replica of the index went on answering lookups with the other owner alone, on the word of a base shard that had not heard (P2). | It takes two stranded shards at once. One schedule in about 10,000 met it, and the seeds had shifted before anybody followed it up. | Base shards stop vouching when they log that the build is retiring, and none stops claiming until all have. | `TestABaseShardConfirmsNoHitInARetiringIndex`, `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `lookup-outlives-uniqueness` |
+| While a unique index was being dropped, one base shard took a duplicate, and a stranded replica of the index went on answering lookups with the other owner alone, on the word of a base shard that had not heard (P2). | It takes two stranded shards at once. One schedule in about 10,000 met it, and the seeds had shifted before anybody followed it up. | Base shards stop vouching when they log that the build is retiring, and none stops claiming until all have. | `TestABaseShardConfirmsNoHitInARetiringIndex`, `TestAnIndexKeepsItsNameUntilEveryShardIsSealed`; planted `lookup-outlives-uniqueness` |
 | A write that a table had taken was made again in the next table of its name, if a try was repeated or held up across the drop (P1). | We knew, called it inherent, and had the checker allow it. | A table inherits a digest of the request ids of those that had its name ([dropping](../features/dropping.md#request-ids-outlive-their-table)). | `TestAWriteIsNotMadeAgainInTheNextTableOfItsName`; the simulation holds tries up across drops; planted `retry-outlives-its-table`, `first-try-outlives-its-table` |
 | The Python client sent a drop again as a new request. It could fail with `not_found` though it had succeeded, or drop a table that had since been given the name. Found by reading. | Only the Go client's changes had ids, and only those were tested for late tries. | Changes by HTTP take a `request_id`, and the client sends one. | `TestHTTP`, `test_a_drop_whose_reply_is_lost_is_not_a_second_drop` |
 | `api-key revoke` said "Revoked" though a node that was cut off still accepted the key. | Its help admitted that, so no test asked for more. | It fails, and names the nodes that have not saved the news. | `TestARevocationNamesTheNodesThatMayStillAcceptTheKey` |

@@ -28,5 +28,5 @@ failed. And readers may hold any number of lines, so to cover them all no cursor
 
 **A parent whose fence waits for a transaction takes no writes.** A trial let it take them for as long as that transaction was
 stuck. A parent that had been restored to before its fence then acknowledged a write while its children served, which loses it
-(`TestARestoredParentTakesNoWriteWhileItsFenceWaitsForATransaction`). [Feeds](bug-undecided-transaction-holds-earlier-changes.md)
+(`TestARestoredParentTakesNoWriteWhileItsSealWaitsForATransaction`). [Feeds](bug-undecided-transaction-holds-earlier-changes.md)
 now give what precedes such a transaction.

@@ -50,7 +50,7 @@ The replica waits closed. To leave it open in a new phase of the restart rule, a
 | The new wait for heirs deleted a log in the middle of a compaction, since answers to reads overtake other work. | Three schedules panicked, among them 107112. | The simulation only |
 | A demoted voter that was the last never went on, if the learner that was to replace it knew a newer group. Only a voter with a vote would fetch from a learner. It needs no resharding. | Two of 1,500 schedules that end in a loss. | `TestADemotedLastVoterGoesOnFromTheLearnerThatWasToReplaceIt`. No model has this case. |
 | A child counted the rows behind tombstones as records. | The first test of tombstones in a split. | `TestARecordThatWasDeletedOnAFullDiskStaysDeletedInTheChildren` |
-| A parent that had lost its fence served until it could log that again, which a lease can delay by seconds. | Reading. | `TestAParentThatHasLostItsFenceAnswersNoClient` |
+| A parent that had lost its fence served until it could log that again, which a lease can delay by seconds. | Reading. | `TestAParentThatHasLostItsSealAnswersNoClient` |
 | A pull looked at its size after every eighth commit, and a merge logged the pulls of eight parents as one command. That could be 64 of the largest records. | Reading. | `TestAChildLogsLargeRecordsAFewAtATime` |
 | Children filled full disks, and a replica on one kept the parents for ever, whose removal would have made room. | Reading. | `TestAStepThatFillsADiskIsCancelledAndWaitsForRoom`, `TestAChildsReplicaOnAFullDiskDoesNotKeepItsParents` |
 

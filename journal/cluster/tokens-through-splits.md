@@ -30,4 +30,4 @@ The 256 KB of a query's tokens hold at least 8,000 positions. A session that has
 
 By reading: an index shard that had heard one parent's fence never asked that parent again. If a restore undid the cutover before the merge's other parents were fenced, its lag grew for as long as its leader stayed. No answer was wrong.
 To forget a fence after a while would have made the cutover need a parent that had already said everything. So the shard goes on refreshing that parent, and only the answer to a later fetch takes the fence back.
-`TestAnIndexFollowsAParentThatHasLostItsFence`.
+`TestAnIndexFollowsAParentThatHasLostItsSeal`.

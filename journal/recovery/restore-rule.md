@@ -44,4 +44,4 @@ Someone who did not write them [checked these](../testing/checks.md).
 | `TestAnIndexThatIsAheadOfItsTableIsRebuilt` | Three nodes of four took writes while the index waited for the fourth. | It demands that all wait for the fourth, and keeps the index from its sources by a failpoint. Every account is rewritten. |
 | The simulation's operator | | It also gives up a silent node that the catalog waits for, if most of that has rebooted, and may act after a disaster. |
 | `former-group-is-not-revived`, `target-falls-when-its-entry-is-lost`, `give-up-drops-the-target-of-the-lost` | | The replica asks more of the others, or asks again. The scenarios' harness renews void answers, as a replica does. |
-| The transport's test of forks, and a case of the detours' | They tested the transport's fence. | `TestOnlyHistoriesCrossAFork` and `TestADetourDoesNotGetRoundTheFence` test the host's. |
+| The transport's test of forks, and a case of the detours' | They tested the transport's fence. | `TestOnlyHistoriesCrossAFork` and `TestADetourDoesNotGetRoundTheFilter` test the host's. |

@@ -122,4 +122,4 @@ These came after the review above. Each was again judged by somebody who had not
 | The simulation's rule for shadows (`leases.go`) | It skips a primary index shard's mutations that are flagged `Hidden`. It changed before its first run. | The old rule forbade what a primary does by design. The new one trusts the product's flag, but the checker's P4, two planted bugs and a load across indexes cover those changes. |
 | The scheduler's test of its pace | Its case "nearly full" became "full", with `longestCycle`, and `TestCyclesGrowWithTheLoad` was added. It is no fault test. | The design changed, and `longCycle` is still demanded at `heavyLoad`. |
 | `TestADropIsAwaitedForAsLongAsItsCallerHasTime` | Its fake catalog locks its list of ids, after the race detector reported it. | The cases and assertions are the same, and the lock covers only that list. |
-| `TestAnIndexMayAnswerAParentWhoseFenceHasOvertakenItsFirstEra` | It is new with [a fix](../bugs/bug-era-behind-a-fence-panics.md), the only change to the product from `1e8ea67f` to `443c9b7c`. | The fix only withholds agreement, and the children inherit the era that is due. No older test changed. This one panics without the fix, and passes with it. |
+| `TestAnIndexMayAnswerAParentWhoseSealHasOvertakenItsFirstEra` | It is new with [a fix](../bugs/bug-era-behind-a-fence-panics.md), the only change to the product from `1e8ea67f` to `443c9b7c`. | The fix only withholds agreement, and the children inherit the era that is due. No older test changed. This one panics without the fix, and passes with it. |

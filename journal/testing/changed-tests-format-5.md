@@ -188,7 +188,7 @@ The rest of it belongs to an open bug.
 | The checker's `setsOnePathTwice` | **Rightly added.** The guides call such an update `invalid`. It only excuses that refusal, for updates of that shape, though also at data format 4. |
 | The checker's `cursorPosition` | **As strict.** It follows the cursor's new layout. |
 | The simulated operator waits for late faults, after seed 9401913 failed. | **Rightly changed.** It had given up a stopped node with the last copy. It now acts later, and no check or deadline has changed. |
-| `TestANodeWithADamagedBirthmarkCatchesUpUnaided` | **As strict.** It demands that the spare stands in, and then damages that too. |
+| `TestANodeWithADamagedFingerprintCatchesUpUnaided` | **As strict.** It demands that the spare stands in, and then damages that too. |
 | The tests of a damaged Raft log | **Stricter.** Damage to the last frame must be reported too, and no test records the log's end by hand. |
 | `TestAPageSaysThatLongKeysHaveOutrunItsMemoryOfMoves` makes 2,400 moves for 600. | **Rightly changed** with a bound that is four times as large. |
 | `TestBadLinesCostOnlyThemselves`; the backup by 0.1.0 | **As strict,** with the same lines in order; and **stricter,** as a former expected failure. |

@@ -27,7 +27,7 @@
 | All 414 planted bugs | e6f38f7c | Two were not caught. A second rule now covered `left-directory-is-trusted`, which has since got a test of its own. The test of `later-backup-not-rebuilt` had lost its moment, and tries six more. Both are now caught. |
 | Loaded upgrades from dd52f38e and 07279f2b, with dd52f38e's shop and Python tests | e6f38f7c | Both passed. |
 | Schedules from 9500000 | e6f38f7c | One of the first 14,000 failed, by [a bug that lost committed entries](../bugs/bug-removed-voter-passes-for-a-learner.md). |
-| `.ci/run`, beside those schedules | e1ee7f4a | Failed `TestANodeWithADamagedBirthmarkCatchesUpUnaided`. `IsCopy` listed the machine's 1,100 notes between its reading of a birthmark and its look at the file, which the running node had by then renewed. The notes now come last. The unchanged test then passed 12 of 12 runs. |
+| `.ci/run`, beside those schedules | e1ee7f4a | Failed `TestANodeWithADamagedFingerprintCatchesUpUnaided`. `IsCopy` listed the machine's 1,100 notes between its reading of a birthmark and its look at the file, which the running node had by then renewed. The notes now come last. The unchanged test then passed 12 of 12 runs. |
 
 ## A stall that is not traced
 

@@ -14,7 +14,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Old snapshots become the cluster | `TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake` | |
 | A move leaves a directory without `disown` | `TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine`, `TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted`* | |
 | Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
-| A snapshot of a machine's memory, with no better node in reach | `TestAMachineWhoseMemoryWasSetBackElectsNobody` | |
+| A snapshot of a machine's memory, with no better node in reach | `TestAMachineWhoseMemoryWasRolledBackElectsNobody` | |
 | `init` again | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` | |
 
 ## Wrong answers
@@ -51,7 +51,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
 | A range of keys is out for good | `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining`, `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
 | A unique rebuild waits for a record | `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` | |
-| A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsFenceWaitsForATransaction`* | The wait of feeds |
+| A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction`* | The wait of feeds |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |

@@ -45,7 +45,7 @@ func TestDoubts(t *testing.T) {
 		"verify beside a prune": verifyBesideAPrune, "failed index": failedIndex, "lost loads": lostLoads,
 		"first release": firstRelease, "two drops": twoDrops, "late manifest": lateManifest,
 		"short file": shortFile, "rotten file": rottenFile, "lost file of a dropped table": lostFileOfADroppedTable, "fewer nodes": fewerNodes,
-		"cut after a drop": cutAfterADrop, "finish after a set-back": finishAfterASetBack, "unread lost writes": unreadLostWrites,
+		"cut after a drop": cutAfterADrop, "finish after a rollback": finishAfterARollback, "unread lost writes": unreadLostWrites,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
@@ -180,7 +180,7 @@ func verifyBesideAPrune(r rig) {
 	r.check(err)
 }
 
-// The edited manifest stands for a table that a set-back has left with two owners of a unique value.
+// The edited manifest stands for a table that a rollback has left with two owners of a unique value.
 func failedIndex(r rig) {
 	ctx, place := r.Context(), r.folder()
 	r.createAccounts("accounts", 2)
@@ -201,7 +201,7 @@ func failedIndex(r rig) {
 	r.has("again", r.read("accounts"))
 }
 
-// The cluster is set back under a restore that goes on running.
+// The cluster is rolled back under a restore that goes on running.
 func lostLoads(r rig) {
 	place := r.folder()
 	r.createAccounts("accounts", 40)

@@ -72,7 +72,7 @@ type modelTable struct {
 	records accounts
 	unique  bool
 	expires string
-	// copied says that the backup has had a cut since the table was made, or set back.
+	// copied says that the backup has had a cut since the table was made, or rolled back.
 	copied bool
 }
 
@@ -89,7 +89,7 @@ func (m model) clone() model {
 type moment struct {
 	at     time.Time
 	tables model
-	// lost says that the cluster was set back before the next cut, and newcomer that it made a table before that.
+	// lost says that the cluster was rolled back before the next cut, and newcomer that it made a table before that.
 	lost, newcomer bool
 }
 
@@ -123,7 +123,7 @@ func TestEveryRestoreAgreesWithAModel(t *testing.T) {
 			s.create("b")
 			s.cut()
 			s.play(s.write, s.toggleIndex, s.toggleExpiry, s.cut)
-			s.setBack()
+			s.rolledBack()
 			s.cut()
 			s.play(s.write, s.write, s.toggleIndex, s.toggleIndex, s.toggleIndex, s.toggleExpiry, s.toggleExpiry,
 				s.replaceTable, s.passingTable, s.cut)
@@ -232,8 +232,8 @@ func (s *story) passingTable() {
 	s.drop("passing")
 }
 
-// setBack loses some changes that the backup has, and some that it has yet to read.
-func (s *story) setBack() {
+// rolledBack loses some changes that the backup has, and some that it has yet to read.
+func (s *story) rolledBack() {
 	putBack, earlier := s.copyDisks(), s.tables.clone()
 	s.play(s.toggleIndex, s.toggleExpiry, s.cut)
 	putBack()

@@ -21,7 +21,7 @@ func (r rig) whilePoweredOff(do func(dir string) error) {
 	}
 }
 
-// copyDisks cuts the power, and returns a function that sets all disks back to that moment.
+// copyDisks cuts the power, and returns a function that rolls all disks back to that moment.
 func (r rig) copyDisks() (putBack func()) {
 	copies := r.TempDir()
 	r.whilePoweredOff(func(dir string) error { return os.CopyFS(filepath.Join(copies, filepath.Base(dir)), os.DirFS(dir)) })

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
-// The cluster is set back after a restore has counted its table's records.
-func finishAfterASetBack(r rig) {
+// The cluster is rolled back after a restore has counted its table's records.
+func finishAfterARollback(r rig) {
 	create := &api.CreateTable{Name: "again", Key: []string{"id"}, Shards: 1, Origin: &api.Origin{From: "a backup"}}
 	_, err := r.Alter(r.Context(), &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}})
 	r.check(err)
@@ -22,7 +22,7 @@ func finishAfterASetBack(r rig) {
 		_, err = r.Alter(r.Context(), &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
 		return err
 	}
-	r.refused(finish(r.copyDisks()), "may have been set back")
+	r.refused(finish(r.copyDisks()), "may have been rolled back")
 	r.check(finish(func() {}))
 }
 

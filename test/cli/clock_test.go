@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 )
 
-// The commands' own clock cannot be set, so the node's is set back.
+// The commands' own clock cannot be set, so the node's is rolled back.
 func TestCommandsWorkThoughTheirClockIsAhead(t *testing.T) {
 	faults := filepath.Join(t.TempDir(), "faults")
 	if err := os.WriteFile(failpoint.ClockFile(faults), []byte(failpoint.ClockFault{Jump: -time.Hour}.String()), 0o600); err != nil {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/crashfs"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/durable"
 	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
@@ -54,7 +54,7 @@ func TestAStoreOnAFullDiskCanBeDisowned(t *testing.T) {
 	})
 	store, err := datadir.Open(dir, "a")
 	must(t, err)
-	_, err = store.OpenBirthmark()
+	_, err = store.OpenFingerprint()
 	store.Close()
 	must(t, err)
 	full.Store(true)
@@ -104,24 +104,24 @@ func TestAStoreWithOnlyWriteTimesNeedsAdoptingAfterEachPowerCut(t *testing.T) {
 func TestACopyIsNoticedWithoutAnyTimes(t *testing.T) {
 	disk, cut := mountDisk(t, func(string) syscall.Errno { return 0 })
 	dir, backup := filepath.Join(disk, "log"), filepath.Join(disk, "backup")
-	demand := func(what, dir string, want birthmark.Origin) *birthmark.File {
+	demand := func(what, dir string, want fingerprint.Origin) *fingerprint.File {
 		t.Helper()
-		mark, err := birthmark.Open(dir, birthmark.Wanted)
+		mark, err := fingerprint.Open(dir, fingerprint.Wanted)
 		if must(t, err); mark.Origin() != want {
 			t.Fatalf("the origin of %s is %d, not %d", what, mark.Origin(), want)
 		}
 		return mark
 	}
 	must(t, errors.Join(os.Mkdir(dir, 0o700), durable.SyncDir(disk)))
-	must(t, demand("a store without a birthmark", dir, birthmark.Copied).SetOrigin(birthmark.Own))
+	must(t, demand("a store without a fingerprint", dir, fingerprint.Copied).SetOrigin(fingerprint.Own))
 	cut()
 	must(t, os.CopyFS(backup, os.DirFS(dir)))
-	demand("a copy", backup, birthmark.Copied)
-	must(t, demand("a store that has lost power", dir, birthmark.Own).Renew())
+	demand("a copy", backup, fingerprint.Copied)
+	must(t, demand("a store that has lost power", dir, fingerprint.Own).Renew())
 	must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
-	must(t, demand("a copy in its original's place", dir, birthmark.Copied).Adopt())
+	must(t, demand("a copy in its original's place", dir, fingerprint.Copied).Adopt())
 
 	t.Setenv("XDG_STATE_HOME", filepath.Join(disk, "state"))
-	must(t, demand("an adopted copy on another machine", dir, birthmark.Own).Renew())
-	demand("a store on a machine that has no times anywhere", dir, birthmark.Copied)
+	must(t, demand("an adopted copy on another machine", dir, fingerprint.Own).Renew())
+	demand("a store on a machine that has no times anywhere", dir, fingerprint.Copied)
 }

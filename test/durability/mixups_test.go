@@ -69,7 +69,7 @@ func TestTwoLogsThatLoseTheirEndsAcrossAReboot(t *testing.T) {
 	}
 }
 
-// The writes were on A and B. A is set back, and B loses its state but knows how much was committed.
+// The writes were on A and B. A is rolled back, and B loses its state but knows how much was committed.
 func TestADamagedDiskDoesNotVouchForAnOldOne(t *testing.T) {
 	// After few writes B's log may still reach back to the end of A's, and then the two together have them all.
 	for name, variant := range map[string]struct {

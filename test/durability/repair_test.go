@@ -146,7 +146,7 @@ func TestADiskOlderThanAllOthersRejoins(t *testing.T) {
 	}
 }
 
-// A is set back to when it shared shards with B and C. B was away, and knows no better. C's
+// A is rolled back to when it shared shards with B and C. B was away, and knows no better. C's
 // store is gone, but it had handed on all that it held, so those two must not go on without it.
 func TestAnOldDiskAndAnAbsenteeReviveNoFormerGroup(t *testing.T) {
 	const d, e = c + 1, c + 2

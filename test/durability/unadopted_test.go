@@ -16,8 +16,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
@@ -143,7 +143,7 @@ func TestCopiesThatHaveCaughtUpOutliveAPowerCut(t *testing.T) {
 	l.recovers(a)
 }
 
-func birthmarkIn(dir string) string { return filepath.Join(dir, "log", birthmark.Name) }
+func fingerprintIn(dir string) string { return filepath.Join(dir, "log", fingerprint.Name) }
 
 // Each copy lacks acknowledged writes, which a majority of such copies would lose.
 func TestEveryCopyOfFilesIsNoticed(t *testing.T) {
@@ -170,20 +170,20 @@ func TestEveryCopyOfFilesIsNoticed(t *testing.T) {
 
 	must(t, local.RestoreAsNewFiles(dir, backup))
 	must(t, unnoticed())
-	must(t, os.Remove(birthmarkIn(dir)))
+	must(t, os.Remove(fingerprintIn(dir)))
 	must(t, unnoticed())
 }
 
-func TestCopiesWithoutSoundBirthmarksWaitToBeAdopted(t *testing.T) {
+func TestCopiesWithoutSoundFingerprintsWaitToBeAdopted(t *testing.T) {
 	l := newLab(t, 3, 100)
 	l.write(10)
 	old := l.copyAll()
 	l.cutPower()
 	for node, n := range l.Nodes() {
 		must(t, local.RestoreAsNewFiles(n.Dir, old[node]))
-		must(t, os.Remove(birthmarkIn(n.Dir)))
+		must(t, os.Remove(fingerprintIn(n.Dir)))
 	}
-	must(t, os.WriteFile(birthmarkIn(l.Nodes()[c].Dir), []byte("rot"), 0o600))
+	must(t, os.WriteFile(fingerprintIn(l.Nodes()[c].Dir), []byte("rot"), 0o600))
 	for range 2 { // The first start must not make them pass for the nodes' own.
 		l.restart(a, b, c)
 		l.awaitStatus(asksToAdopt("3 nodes"))
@@ -197,17 +197,17 @@ func TestCopiesWithoutSoundBirthmarksWaitToBeAdopted(t *testing.T) {
 	l.recovers(a)
 }
 
-func TestANodeWithADamagedBirthmarkCatchesUpUnaided(t *testing.T) {
+func TestANodeWithADamagedFingerprintCatchesUpUnaided(t *testing.T) {
 	l := newLab(t, 3, 100)
 	dir := l.Nodes()[a].Dir
 	for _, stop := range []func(int){l.Kill, l.PowerOff} {
 		l.awaitStatus(healthy)
 		stop(a)
-		must(t, os.WriteFile(birthmarkIn(dir), []byte("rot"), 0o600))
+		must(t, os.WriteFile(fingerprintIn(dir), []byte("rot"), 0o600))
 		if datadir.IsCopy(dir) {
-			t.Fatal("the spare does not stand in for the birthmark")
+			t.Fatal("the spare does not stand in for the fingerprint")
 		}
-		must(t, os.WriteFile(filepath.Join(dir, "log", birthmark.SpareName), []byte("rot"), 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, "log", fingerprint.SpareName), []byte("rot"), 0o600))
 		if !datadir.IsCopy(dir) {
 			t.Fatal("the directory passes for the node's own")
 		}
@@ -287,7 +287,7 @@ func TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy(t *testing.T) {
 }
 
 func needChangeTimes(t *testing.T) {
-	if !birthmark.DatesChanges(t.TempDir()) {
+	if !fingerprint.DatesChanges(t.TempDir()) {
 		needs.Met(t, "a local file system", errors.ErrUnsupported)
 	}
 }
@@ -310,7 +310,7 @@ func TestABackupOfTheSameRunIsNotAdoptedAmongLaterSegments(t *testing.T) {
 	l := newLab(t, 3, largeNote, smallLog...)
 	dir, backup := l.Nodes()[a].Dir, t.TempDir()
 	segmentNotes := func(dir string) []string {
-		notes, _ := fs.Glob(os.DirFS(dir), "log/"+birthmark.SegmentNotePrefix+"*")
+		notes, _ := fs.Glob(os.DirFS(dir), "log/"+fingerprint.SegmentNotePrefix+"*")
 		return notes
 	}
 	eventually(t, func() error { return local.RestoreAsNewFiles(backup, dir) }) // This fails if the node deletes a file meanwhile.

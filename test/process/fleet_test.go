@@ -49,7 +49,7 @@ func TestAPlannedRebootServesBesideADeathAndHoldsTheRolloutBack(t *testing.T) {
 	awaitProbe(t, nodes[patched], "/readyz/stop", http.StatusOK)
 }
 
-// No deposit can be redeemed, since the witnesses have all lost their memory. So each node starts a second time.
+// No escrow can be redeemed, since the witnesses have all lost their memory. So each node starts a second time.
 func TestMachinesThatAllRebootInGoodOrderComeBackUnaided(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{Nodes: 5})

@@ -30,7 +30,7 @@ func (n *nemesis) emptyDisk() (string, func()) {
 	return "killed " + name(i) + " and emptied its disk", n.reviveDamaged(i)
 }
 
-// oldDisk sets a node back to a copy of its disk: one from an earlier round if
+// oldDisk rolls a node back to a copy of its disk: one from an earlier round if
 // there is one, and otherwise one that is taken now and restored when this round ends.
 func (n *nemesis) oldDisk() (string, func()) {
 	if !n.damaged.IsZero() {

@@ -66,7 +66,7 @@ var Failpoints = []string{
 	"txn-prepared", "txn-deciding", "txn-decided",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
-	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion", "write-follows",
+	"child-filled", "parent-sealed", "child-serving", "index-cut-over", "wait-before-demotion", "write-follows",
 	"mark-inherited", "primary-chosen",
 }
 

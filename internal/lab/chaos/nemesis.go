@@ -31,7 +31,7 @@ type nemesis struct {
 	hold time.Duration
 	// undos end the faults that are in force.
 	undos []func()
-	// damaged is when a disk was last lost or set back, until the cluster is whole
+	// damaged is when a disk was last lost or rolled back, until the cluster is whole
 	// again. Three replicas survive more than one such disk only if the third has every write, which restores.go sees to.
 	damaged time.Time
 	doubts  doubts

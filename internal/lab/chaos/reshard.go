@@ -7,7 +7,7 @@ import (
 )
 
 // ReshardFailpoints are the stages of a split or a merge.
-var ReshardFailpoints = []string{"child-filled", "parent-fenced", "child-serving", "index-cut-over"}
+var ReshardFailpoints = []string{"child-filled", "parent-sealed", "child-serving", "index-cut-over"}
 
 // mostResharded bounds the tables that are resharded. Hundreds of shards would be on the move for most of a run.
 const mostResharded = 32

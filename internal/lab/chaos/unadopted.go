@@ -57,7 +57,7 @@ func (n *nemesis) mistakenCopies() (string, func()) {
 		n.Say("  %s", n.copyDisk(i))
 	}
 	n.pause(ctx, 500, 2000)
-	each(all, n.Cluster.Terminate) // That renews the birthmarks, so no backup is within their window.
+	each(all, n.Cluster.Terminate) // That renews the fingerprints, so no backup is within their window.
 	each(all, n.Cluster.PowerOff)
 	dirOf := func(i int) string { return n.Cluster.Nodes()[i].Dir }
 	for _, i := range all {

@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The third replica is set back to the abandoned history, the successors to before they came, and the two that were given up to when they had the writes.
+// The third replica is rolled back to the abandoned history, the successors to before they came, and the two that were given up to when they had the writes.
 // The seed draws who starts first.
 func TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved(t *testing.T) {
 	t.Parallel()

@@ -63,7 +63,7 @@ func (w *world) forgetAfterReturn() {
 		w.during(together, func() {
 			w.onPromotion, third.stranded = nil, 0
 			returner.keepDown(2*time.Second, false)
-			m.setBack(old)
+			m.rolledBack(old)
 		})
 	})
 }

@@ -113,7 +113,7 @@ func (w *world) loseLongestLog() {
 	w.cutPowerWhileAhead(func(dark time.Duration) { w.inject(dark+w.upTo(time.Second/2), w.loseSuspect) })
 }
 
-// loseTarget loses it only once another is catching up, which after a power cut has to wait for the catalog's canvass.
+// loseTarget loses it only once another is catching up, which after a power cut has to wait for the catalog's recovery poll.
 func (w *world) loseTarget() {
 	const within = 5 * time.Second
 	deadline := w.now + within

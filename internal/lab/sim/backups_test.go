@@ -44,7 +44,7 @@ func TestTheBackupOfALearnerThatKnowsOfItsRemovalIsFetchedFrom(t *testing.T) {
 	}
 }
 
-// Two voters stay while the third moves twice. They and the newest member are set back to before they had the shard, and are the first to start.
+// Two voters stay while the third moves twice. They and the newest member are rolled back to before they had the shard, and are the first to start.
 func TestEmptyMembersDoNotVouchForAnOldVoter(t *testing.T) {
 	for seed := range uint64(2) {
 		w, load := worldWithTables(t, seed, 3)

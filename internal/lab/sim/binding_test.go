@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// A node restarts after it has answered the canvass, and hears a machine of the lost history before it hears of the era.
+// A node restarts after it has answered the recovery poll, and hears a machine of the lost history before it hears of the era.
 // If it took that view, its intact store would be set aside, or two nodes would stand against two.
 func TestARestartEndsNoBinding(t *testing.T) {
 	t.Parallel()

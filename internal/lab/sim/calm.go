@@ -98,7 +98,7 @@ func (l *workload) mustServe(end time.Duration, while string) {
 	}
 	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
 		x, kind := oneOf(l.schedule, l.open, l.byEmail), l.rand.IntN(4)
-		// A parent that is being fenced sends a try on, and the real client then repeats that. It may not refuse one.
+		// A parent that is being sealed sends a try on, and the real client then repeats that. It may not refuse one.
 		c := patient
 		if t := l.view.TableNamed([]string{users, orders, x.Table, x.Table}[kind]); t.WantedShards != 0 || len(t.Steps) > 0 {
 			c = persistent

@@ -39,7 +39,7 @@ func (w *world) bringEmailBack(c *contest) {
 	}
 }
 
-// forgetEmailChange sets an account back to its old email, while the index shard of both emails goes on, and hears of that late.
+// forgetEmailChange rolls an account back to its old email, while the index shard of both emails goes on, and hears of that late.
 func (w *world) forgetEmailChange(c *contest) {
 	index := c.anyShard()
 	if index == nil {

@@ -42,7 +42,7 @@ func TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp(t *testing.T) {
 	w.serves("after the next power cut")
 }
 
-func TestACanvassWaitsForEveryNode(t *testing.T) {
+func TestARecoveryPollWaitsForEveryNode(t *testing.T) {
 	t.Parallel()
 	for name, choose := range map[string]func(*world) []*machine{
 		"a member":     func(w *world) []*machine { return w.holders(api.CatalogShard)[:1] },
@@ -60,7 +60,7 @@ func TestACanvassWaitsForEveryNode(t *testing.T) {
 }
 
 // The others may run on backups, since which it has returned and taken writes.
-func TestACanvassWaitsForANodeThatIsGivenUpAndEmpty(t *testing.T) {
+func TestARecoveryPollWaitsForANodeThatIsGivenUpAndEmpty(t *testing.T) {
 	t.Parallel()
 	for size := 3; size <= 6; size++ {
 		w, _ := worldWithTables(t, uint64(size), size)
@@ -78,7 +78,7 @@ func TestACanvassWaitsForANodeThatIsGivenUpAndEmpty(t *testing.T) {
 }
 
 // Every other machine runs on a snapshot from before a table was made, and the one that knows of it boots last.
-func TestACanvassHearsAMachineThatIsSlowToBoot(t *testing.T) {
+func TestARecoveryPollHearsAMachineThatIsSlowToBoot(t *testing.T) {
 	t.Parallel()
 	w := plainWorld(t, 1, func(s *settings) { s.aim = aimAt(fleetSize) })
 	w.rest()

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
 // The faults that lose a disk's contents. An act has at most one, and it
@@ -34,14 +34,14 @@ func (w *world) oldDisk() {
 		if trap {
 			others[1].takeAway(time.Second + w.upTo(longest))
 		}
-		m.setBack(old)
+		m.rolledBack(old)
 	})
 }
 
 // keepCopies is for later acts, by when the other disks that a copy knows of may all be gone.
 func (w *world) keepCopies() {
 	for _, m := range w.machines {
-		if m.process != nil && m.disk.origin == birthmark.Own && (m.backup == nil || m.backup.store != m.disk.store) {
+		if m.process != nil && m.disk.origin == fingerprint.Own && (m.backup == nil || m.backup.store != m.disk.store) {
 			m.backup = m.image()
 		}
 	}
@@ -68,7 +68,7 @@ func (w *world) takeTurns() {
 		old := m.copyDisk()
 		w.inject(at-copiedAt, func() {
 			others[turns%2].takeAway(time.Second + w.upTo(longest))
-			m.setBack(old)
+			m.rolledBack(old)
 		})
 	})
 	w.faultsUntil = max(w.faultsUntil, w.now+at+2*time.Second)
@@ -85,7 +85,7 @@ func (m *machine) copyDisk() *disk {
 	return m.image()
 }
 
-func (m *machine) setBack(old *disk) {
+func (m *machine) rolledBack(old *disk) {
 	m.keepDown(m.upTo(time.Second), m.chance(50))
 	m.note("the disk of %s is replaced by its copy", m)
 	m.disk = old
@@ -144,7 +144,7 @@ func (w *world) loseSuspect() {
 }
 
 // reviveFormerGroup moves everything off two of three machines, while one of them is down and knows nothing of it. Then the
-// other is re-imaged, and the suspect is set back to when those three were all there was. Only one disk in use is lost.
+// other is re-imaged, and the suspect is rolled back to when those three were all there was. Only one disk in use is lost.
 func (w *world) reviveFormerGroup() {
 	if len(w.machines) != 3 || w.view.MostReplicas() != 3 {
 		w.oldDisk()
@@ -176,7 +176,7 @@ func (w *world) reviveFormerGroup() {
 		reimaged.keepDown(w.upTo(time.Second), true)
 		w.note("%s is re-imaged", reimaged)
 		reimaged.replaceDisk()
-		m.setBack(old)
+		m.rolledBack(old)
 		wake()
 	})
 }

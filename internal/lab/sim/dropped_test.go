@@ -12,7 +12,7 @@ import (
 )
 
 // A replica takes writes with the leader alone, and is then moved away without hearing of that from its shard. Its node hears it from the catalog.
-// The members are set back to before those writes, so the replica that was dropped has the last copy.
+// The members are rolled back to before those writes, so the replica that was dropped has the last copy.
 func TestADroppedReplicaKeepsWhatTheMembersForget(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
-// A majority is set back to before some others had a vote. Their nodes answer the catalog's canvass at once, but their replicas only much later.
+// A majority is rolled back to before some others had a vote. Their nodes answer the catalog's recovery poll at once, but their replicas only much later.
 // They have all that the majority has forgotten, so it must wait for them.
 func TestAnOldMajorityAsksThoseWhoseVotesItHasForgotten(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,7 @@ func forgettingOf(seed uint64) func(*world) {
 	}[seed%25]
 }
 
-// loseBranch sets every machine back to before another joined, while that one is down. Then it comes back.
+// loseBranch rolls every machine back to before another joined, while that one is down. Then it comes back.
 func (w *world) loseBranch() {
 	if len(w.machines) >= maxMachines {
 		return
@@ -46,7 +46,7 @@ func (w *world) loseBranch() {
 	w.sleep(3 * time.Second)
 }
 
-// forgetReturn sets the others back to when a machine had been given up. It has returned and been filled since, and is down when they start.
+// forgetReturn rolls the others back to when a machine had been given up. It has returned and been filled since, and is down when they start.
 func (w *world) forgetReturn() {
 	later := oneOf(w.schedule, w.machines...)
 	if !w.giveUpWhole(later) {
@@ -92,7 +92,7 @@ func (w *world) forgetMove() {
 	w.sleep(3 * time.Second)
 }
 
-// restoreMidMove sets every machine back to a backup of its own, all made while one was being drained.
+// restoreMidMove rolls every machine back to a backup of its own, all made while one was being drained.
 func (w *world) restoreMidMove() {
 	if len(w.machines) <= w.view.MostReplicas() {
 		return

@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The others are set back to just after a drained node's removal, so they ask it what it had. It has deleted that, and its log has a gap.
+// The others are rolled back to just after a drained node's removal, so they ask it what it had. It has deleted that, and its log has a gap.
 // Only a gap that came after the deletion leaves it unable to say so, also once no start finds that gap any more.
 func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 	t.Parallel()

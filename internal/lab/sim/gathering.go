@@ -17,13 +17,13 @@ const (
 	warmUp = 1500 * time.Millisecond
 )
 
-// reshardWhileGathering splits and merges shards that gather their changes. The writes stop at the first fence,
+// reshardWhileGathering splits and merges shards that gather their changes. The writes stop at the first seal,
 // and the index must then have the last change of every order.
 func (l *workload) reshardWhileGathering() {
 	for range 2 {
 		l.stopped = false
 		l.resharding.onStage = func(reached stage, _ *api.ReshardStep, _ api.ShardID, _ *machine) {
-			l.stopped = l.stopped || reached == fenced
+			l.stopped = l.stopped || reached == sealed
 		}
 		l.resharding.holdingCutovers = true
 		l.askToReshard(orders)

@@ -109,13 +109,13 @@ func TestAnEraNamesWhoseGiveUpBeganItAlsoAfterARestart(t *testing.T) {
 		m.crash(true)
 		lost.Nodes = append(lost.Nodes, m.disk.node)
 	}
-	last.reboot() // Its canvass then listens for two seconds.
+	last.reboot() // Its recovery poll then listens for two seconds.
 	w.sleep(100 * time.Millisecond)
 	last.process.do(func() { last.process.host.GiveUp(lost) })
 	w.sleep(100 * time.Millisecond)
 	last.crash(false)
 	last.boot()
-	w.machines[0].boot() // The canvass needs them now.
+	w.machines[0].boot() // The recovery poll needs them now.
 	w.machines[1].boot()
 	var eras []*api.Era
 	if w.await("the era", func() bool { eras = last.process.host.View().History().Eras; return len(eras) > 0 }) && eras[0].GivenUpBy != lost.Account {

@@ -168,11 +168,11 @@ func TestAnEmptiedReplicaSupersedesNobodyWhoseClockWasOnceAhead(t *testing.T) {
 	}
 }
 
-func relayAbandonedVector(t *testing.T, setBack time.Duration) error {
+func relayAbandonedVector(t *testing.T, rolledBack time.Duration) error {
 	w, _ := worldWithTables(t, 1, 3)
 	live, old, abandoned := w.machines[0], w.machines[1], w.machines[2]
-	live.jumpClockBy(setBack)
-	monday, tuesday := w.abandonUntil(3, true, func() { live.jumpClockBy(-setBack) })
+	live.jumpClockBy(rolledBack)
+	monday, tuesday := w.abandonUntil(3, true, func() { live.jumpClockBy(-rolledBack) })
 	process := live.process
 	old.crash(true)
 	abandoned.crash(true)

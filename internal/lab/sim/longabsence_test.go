@@ -286,7 +286,7 @@ func TestAPairThatRunsOnlyBetweenTwoProbesOfAGiveUpServesNothing(t *testing.T) {
 }
 
 // A snapshot of a machine's memory has the marker, which then vouches for the old disk. Here the only node that knows better is dead.
-func TestAMachineWhoseMemoryWasSetBackElectsNobody(t *testing.T) {
+func TestAMachineWhoseMemoryWasRolledBackElectsNobody(t *testing.T) {
 	t.Parallel()
 	lossAfter := func(withMemory bool) (lost error) {
 		w, id := worldWithOneShard(t, 3)

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog/agent"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -62,7 +62,7 @@ type machine struct {
 	stranded api.ShardID
 	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
 	parted api.ShardID
-	// astray says that its disk is of a history that the others have been set back from, and may have left.
+	// astray says that its disk is of a history that the others have been rolled back from, and may have left.
 	astray bool
 	// replaying says that its logs are, though its view may not show that. It is to apply them only to find that out.
 	replaying bool
@@ -76,7 +76,7 @@ type disk struct {
 	files  *vfs.MemFS
 	engine *memkv.Engine
 	hasLog bool
-	origin birthmark.Origin
+	origin fingerprint.Origin
 	// used holds the replicas that have applied an entry here.
 	used map[api.ReplicaID]bool
 }
@@ -216,13 +216,13 @@ func (m *machine) start(run uint64) {
 		Restart: p.restartUnproven, CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
 		Behind:   func() float64 { return m.behind },
 		CPUShare: func() float64 { return m.cpuShare },
-		Origin:   d.origin, StoreOrigin: func(origin birthmark.Origin) error {
+		Origin:   d.origin, StoreOrigin: func(origin fingerprint.Origin) error {
 			d.origin = origin
 			return nil
 		},
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Expelled: p.expel, Outnumbered: p.outnumbered,
-				ViewIsCopied: func() bool { return p.host.Origin() == birthmark.Copied },
+				ViewIsCopied: func() bool { return p.host.Origin() == fingerprint.Copied },
 				Disk:         m.space, Save: func(view *api.Delta) {
 					p.checkDeleted(d)
 					d.view = view

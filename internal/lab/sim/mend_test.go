@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// parting is a shard whose machines were all set back and went on, in the same term as the history that they abandoned.
+// parting is a shard whose machines were all rolled back and went on, in the same term as the history that they abandoned.
 // That one has no restart of its own, so only the other's shows that they have parted.
 type parting struct {
 	*smallDisk

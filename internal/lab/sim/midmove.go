@@ -42,7 +42,7 @@ func (w *world) giveUpMidMove() {
 }
 
 // forgetMidMove aims an old disk at one step of a move. From that step on, one member hears nothing of a shard, while the others go on.
-// Then their leader is set back. Often a voter is down and demoted meanwhile, so that a bare majority makes each step.
+// Then their leader is rolled back. Often a voter is down and demoted meanwhile, so that a bare majority makes each step.
 func (w *world) forgetMidMove() {
 	const moveWithin = 8 * time.Second
 	others := w.othersThan(nil)
@@ -63,19 +63,19 @@ func (w *world) forgetMidMove() {
 		w.after(0, func() {
 			members := slices.DeleteFunc(w.holders(shard), func(m *machine) bool { return m == leader || m.process == nil })
 			if len(members) > 0 && leader.process != nil {
-				w.partAndSetBack(shard, members[0], leader, between(w.schedule, time.Second/10, time.Second))
+				w.partAndRollBack(shard, members[0], leader, between(w.schedule, time.Second/10, time.Second))
 			}
 		})
 	}
 }
 
-func (w *world) partAndSetBack(shard api.ShardID, behind, leader *machine, d time.Duration) {
+func (w *world) partAndRollBack(shard api.ShardID, behind, leader *machine, d time.Duration) {
 	w.note("for %v: %s hears nothing of shard %d", d, behind, shard)
 	old := leader.copyDisk()
 	w.suspect, behind.parted = leader, shard
 	w.faultsUntil = max(w.faultsUntil, w.now+d+2*time.Second)
 	w.during(d, func() {
-		leader.setBack(old)
+		leader.rolledBack(old)
 		behind.parted = 0
 	})
 }

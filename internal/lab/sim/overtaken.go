@@ -28,7 +28,7 @@ func (w *world) drawOvertaking(seed uint64) {
 type overtaking struct {
 	*workload
 	shard api.ShardID
-	// founders held the shard at first. Of those the suspect is set back, stale falls behind, and keeper has every write.
+	// founders held the shard at first. Of those the suspect is rolled back, stale falls behind, and keeper has every write.
 	founders      []*machine
 	stale, keeper *machine
 	// copies are of the suspect's disk.
@@ -43,7 +43,7 @@ func (l *workload) overtakeRecovery() {
 	o := &overtaking{workload: l, shard: oneOf(l.schedule, l.view.Shards()...).Id}
 	o.founders = l.holders(o.shard)
 	o.stale, o.suspect, o.keeper = o.founders[0], o.founders[1], o.founders[2]
-	o.note("in shard %d, %s falls behind, %s is set back, and %s goes on", o.shard, o.stale, o.suspect, o.keeper)
+	o.note("in shard %d, %s falls behind, %s is rolled back, and %s goes on", o.shard, o.stale, o.suspect, o.keeper)
 	o.copies = []*disk{o.suspect.copyDisk()}
 
 	o.partition(func(m *machine) bool { return m == o.stale })
@@ -54,7 +54,7 @@ func (l *workload) overtakeRecovery() {
 		o.partition(func(m *machine) bool { return m == o.stale || o.isNewcomer(m) })
 		o.sleep(between(o.schedule, time.Second/5, time.Second))
 		o.suspect.crash(true)
-		o.suspect.setBack(oneOf(o.schedule, o.copies...))
+		o.suspect.rolledBack(oneOf(o.schedule, o.copies...))
 		for turn := range oneOf(o.schedule, 3, 3, 4, 5, 7) {
 			o.changeSides(turn)
 			o.sleep(between(o.schedule, 3*time.Second/2, 3*time.Second))

@@ -315,7 +315,7 @@ func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
 
 // Two of the catalog's processes restart just as its era begins, and then hear a node of the lost history before the third.
 // That may have taken writes by then, so the two must not go on without it, and make it give way.
-func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
+func TestARestartDuringARecoveryPollLetsNoLostHistoryIn(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		w, _ := worldWithTables(t, seed, 3)

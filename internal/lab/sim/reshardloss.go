@@ -28,7 +28,7 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 		return nil
 	case n < 30 && len(l.machines) > 3:
 		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart,
-			(*contest).forgetFence)
+			(*contest).forgetSeal)
 	case n < 45:
 		strike = oneOf(l.schedule, (*contest).giveUpMidStep, (*contest).giveUpMidStep, (*contest).giveUpWholeShard)
 	case n < 50 && len(l.machines) > 3:
@@ -129,7 +129,7 @@ func (w *world) forgetAcrossChanges(shard api.ShardID, happen func() bool) (stru
 	return struck
 }
 
-// forgetCutover sets an index shard back to when the parents were its sources. They may have been removed since.
+// forgetCutover rolls an index shard back to when the parents were its sources. They may have been removed since.
 func (c *contest) forgetCutover() {
 	table, shard := users, c.anyShard().GetId()
 	if l := c.newListing(merchants); l != nil && c.chance(50) {
@@ -202,7 +202,7 @@ func (w *world) versionsIn(table string) map[any]api.LSN {
 	return versions
 }
 
-// forgetStart sets a child back to before it served. One of its replicas lags, so its parents are still there.
+// forgetStart rolls a child back to before it served. One of its replicas lags, so its parents are still there.
 func (c *contest) forgetStart() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
 	if l := c.newListing(merchants); l != nil {
@@ -224,8 +224,8 @@ func (c *contest) forgetStart() {
 	})
 }
 
-// forgetFence sets a parent back to before its fence, while its children may serve.
-func (c *contest) forgetFence() {
+// forgetSeal rolls a parent back to before its seal, while its children may serve.
+func (c *contest) forgetSeal() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
 	if l := c.newListing(merchants); l != nil {
 		l.step()
@@ -239,7 +239,7 @@ func (c *contest) forgetFence() {
 	parent := oneOf(c.schedule, step.Parents...).Shard
 	c.forgetAcrossChanges(parent, func() bool {
 		r.holdingCutovers = false
-		return c.awaitStage(table, fenced, func(at api.ShardID) bool { return at == parent }) != nil
+		return c.awaitStage(table, sealed, func(at api.ShardID) bool { return at == parent }) != nil
 	})
 }
 
@@ -255,7 +255,7 @@ func (c *contest) restoreAroundCutover() {
 	}
 	early := c.copyDisks(c.holders(api.CatalogShard))
 	unaware := c.copyDisks(c.machines)
-	if c.awaitStage(table, oneOf(c.schedule, fenced, serving), anyShard) == nil {
+	if c.awaitStage(table, oneOf(c.schedule, sealed, serving), anyShard) == nil {
 		return
 	}
 	backups := c.copyDisks(c.machines)

@@ -91,7 +91,7 @@ func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
 	}
 }
 
-// For all that the leader can tell, they have had another leader meanwhile, and have then been set back.
+// For all that the leader can tell, they have had another leader meanwhile, and have then been rolled back.
 func TestALeaderEndsItsTermOnceBothFollowersHaveRebooted(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {

@@ -121,7 +121,7 @@ func (w *world) setAllBack(backups map[*machine]*disk, fetchesHeld time.Duration
 }
 
 // forgetSpread cuts the leader of a shard of open orders off from its fellows. They elect one of themselves and
-// spread a value. They are then set back, so that the shard forgets both, and the old leader may go on in its term.
+// spread a value. They are then rolled back, so that the shard forgets both, and the old leader may go on in its term.
 func (w *world) forgetSpread(c *contest) {
 	l := c.newListing(merchants)
 	if l == nil || w.truths[l.shard].leader() == nil {
@@ -137,7 +137,7 @@ func (w *world) forgetSpread(c *contest) {
 }
 
 // forgetMarks has a shard of open orders take marks in a term that it then forgets, and uses again. A restored replica forces a new
-// term on its shard, which ends the writes under way. So this needs a source that has no replica on the machines that are set back.
+// term on its shard, which ends the writes under way. So this needs a source that has no replica on the machines that are rolled back.
 func (w *world) forgetMarks(c *contest) {
 	for merchant := merchants; merchant < merchants+8; merchant++ {
 		l := c.newListing(merchant)
@@ -252,7 +252,7 @@ func (w *world) giveUpAllBut(s *api.Shard, last *api.Member) {
 	w.writeOff(lost.Replicas...)
 }
 
-// restoreTwoOfFive has three of a shard's five replicas go on alone. Two of those are then set back while the third is down.
+// restoreTwoOfFive has three of a shard's five replicas go on alone. Two of those are then rolled back while the third is down.
 // That one has all that they forget, so this shard must lose nothing.
 func (w *world) restoreTwoOfFive(*contest) {
 	s := oneOf(w.schedule, w.view.Shards()...)
@@ -276,7 +276,7 @@ func (w *world) restoreTwoOfFive(*contest) {
 }
 
 // forgetPromotion copies the disks of two of a shard's three replicas while the third is demoted. That returns, and is needed for every write
-// from then on. The two are then set back while it is down. It has all that they forget, so this shard must lose nothing.
+// from then on. The two are then rolled back while it is down. It has all that they forget, so this shard must lose nothing.
 func (w *world) forgetPromotion(c *contest) {
 	s := oneOf(w.schedule, w.view.Shards()...)
 	t := w.truths[s.Id]

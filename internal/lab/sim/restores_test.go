@@ -18,7 +18,7 @@ import (
 var restores = flag.Uint64("restores", 16, "how many seeds of random restores to play, from -first on")
 
 // A schedule ends with one restore at most, of a shape that somebody has thought of. Here the machines are backed up again and again while
-// replicas move, and any of them are set back to any of those backups, several times over. Every shard must keep what some disk
+// replicas move, and any of them are rolled back to any of those backups, several times over. Every shard must keep what some disk
 // still has (copies.go), and must serve again without an operator, unless that has an excuse (operator.go).
 func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 	t.Parallel()

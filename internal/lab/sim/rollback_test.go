@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// The leader shows the resumed machine that it was set back, and dies before it can send it the write again.
-func TestAMachineWhoseMemoryWasSetBackRecoversAsAfterAReboot(t *testing.T) {
+// The leader shows the resumed machine that it was rolled back, and dies before it can send it the write again.
+func TestAMachineWhoseMemoryWasRolledBackRecoversAsAfterAReboot(t *testing.T) {
 	t.Parallel()
 	for _, witnessRestarts := range []bool{false, true} {
 		w, id := worldWithOneShard(t, 3)
@@ -42,7 +42,7 @@ func TestAMachineWhoseMemoryWasSetBackRecoversAsAfterAReboot(t *testing.T) {
 }
 
 // The resumed machine meets the partner that is as far behind at once, and the one that knows better only a little later.
-func TestAMachineWhoseMemoryWasSetBackWaitsForAPartnerThatIsSlowToAnswer(t *testing.T) {
+func TestAMachineWhoseMemoryWasRolledBackWaitsForAPartnerThatIsSlowToAnswer(t *testing.T) {
 	t.Parallel()
 	w, id := worldWithOneShard(t, 3)
 	leader := w.truths[id].leader().machine

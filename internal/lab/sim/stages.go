@@ -15,14 +15,14 @@ const (
 	logging  stage = iota // a parent keeps a dirty log
 	filled                // a child has logged a round of pulls
 	cutOver               // the catalog has given the children the parents' ranges
-	fenced                // a parent has logged that
+	sealed                // a parent has logged that
 	serving               // a child has all its rows
 	followed              // an index shard has made the children its sources
 	removed               // the catalog has removed the parents
 )
 
 func (s stage) String() string {
-	return [...]string{"keeps a dirty log", "has pulled", "cuts over", "is fenced", "serves", "follows the cutover", "removes the parents"}[s]
+	return [...]string{"keeps a dirty log", "has pulled", "cuts over", "is sealed", "serves", "follows the cutover", "removes the parents"}[s]
 }
 
 func (p *process) reach(reached stage, step *api.ReshardStep, shard api.ShardID) {
@@ -78,7 +78,7 @@ func (w *watched) noteParent(table *api.Table) {
 		w.process.fail("shard %d has logged a definition before it had its parents' rows", w.id)
 	case step == nil:
 	case step.Cutover != 0 && before.GetCutover() == 0:
-		w.process.reach(fenced, step, w.id)
+		w.process.reach(sealed, step, w.id)
 	case before == nil:
 		w.process.reach(logging, step, w.id)
 	}

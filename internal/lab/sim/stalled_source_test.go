@@ -221,7 +221,7 @@ func TestSignUpsGoOnBesideAnUndecidedTransactionAndTakeNoneOfItsValues(t *testin
 }
 
 // Megabytes of another index's entries come between the unique index's checkpoint and the sign-up that it forgets.
-func TestSignUpsGoOnThoughATestimonyTakesSeveralParts(t *testing.T) {
+func TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts(t *testing.T) {
 	t.Parallel()
 	w := newSignUps(t, 1)
 	byCity := &api.IndexDefinition{Partition: []string{"city"}, Include: []string{"bio"}, Shards: 1}
@@ -273,8 +273,8 @@ func TestSignUpsGoOnBesideAParentThatStallsAtItsCutover(t *testing.T) {
 	}
 }
 
-// copyIndexThatIsHeldUp copies the index's machines once the parents have fenced, and before the index can log that.
-// Those machines hold some parents too. If one lost its fence, the index would rightly be rebuilt.
+// copyIndexThatIsHeldUp copies the index's machines once the parents have sealed, and before the index can log that.
+// Those machines hold some parents too. If one lost its seal, the index would rightly be rebuilt.
 func (w *signUps) copyIndexThatIsHeldUp() map[*machine]*disk {
 	for _, m := range w.index {
 		m.parted = w.table.Indexes[0].Ranges[0].Shard

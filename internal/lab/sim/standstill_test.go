@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -89,7 +89,7 @@ func (w *world) status() *api.StatusReply {
 		reports, replicas := p.host.Reports()
 		heard[p.node] = catalog.Heard{
 			Reports: reports, Replicas: replicas, Disk: p.machine.space(), Damage: p.host.Damage(),
-			OtherHistories: &api.OtherHistories{Copied: p.host.Origin() != birthmark.Own},
+			OtherHistories: &api.OtherHistories{Copied: p.host.Origin() != fingerprint.Own},
 		}
 	}
 	return catalog.Status(w.view, true, heard)

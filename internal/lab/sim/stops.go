@@ -8,9 +8,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 )
 
-// Planned stops that run to their end, and so leave a deposit (package deposit), and the traps for that.
+// Planned stops that run to their end, and so leave an escrow (package escrow), and the traps for that.
 
-// A node has this long to hand over, and then as long again for its deposit.
+// A node has this long to hand over, and then as long again for its escrow.
 const stopStep = 600 * time.Millisecond
 
 // stopInGoodOrder keeps a machine down from the end of its stop, and calls stopped then. If a fault has ended the
@@ -22,13 +22,13 @@ func (m *machine) stopInGoodOrder(stopped func()) {
 	if p != nil {
 		m.note("%s stops in good order", m)
 		p.do(func() { p.host.HandOver(ended) })
-		p.later(stopStep, func() { p.host.Deposit(ended) })
+		p.later(stopStep, func() { p.host.Escrow(ended) })
 	}
-	forDeposit := stopStep
+	forEscrow := stopStep
 	if m.calm {
-		forDeposit *= 4 // As a real node does, it then outlasts its wait for witnesses that are cut off.
+		forEscrow *= 4 // As a real node does, it then outlasts its wait for witnesses that are cut off.
 	}
-	m.during(stopStep+forDeposit, func() {
+	m.during(stopStep+forEscrow, func() {
 		if p != nil && p.alive() && m.now >= p.thawAt && len(p.frozen) == 0 {
 			p.do(func() {
 				p.host.Close()
@@ -52,7 +52,7 @@ func (m *machine) startAgain(rebooted bool) {
 	m.boot()
 }
 
-// restartUnproven is what a node does if it cannot redeem its deposit.
+// restartUnproven is what a node does if it cannot redeem its escrow.
 func (p *process) restartUnproven() {
 	p.later(0, func() {
 		m := p.machine
@@ -93,7 +93,7 @@ func (w *world) redeemTwice() {
 		m.startAgain(false)
 		w.during(age, func() {
 			others[1].takeAway(time.Second + w.upTo(longest))
-			m.setBack(second)
+			m.rolledBack(second)
 			m.marker = secondMarker
 		})
 	})

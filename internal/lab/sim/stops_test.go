@@ -130,7 +130,7 @@ func TestAPlannedRebootOfAllMachinesServesUnaided(t *testing.T) {
 
 // A machine is copied during a planned stop. The first disk takes a write with one partner. The second then meets only
 // the partner that has missed it, and every witness that is no partner.
-func TestOnlyOneDiskRedeemsADeposit(t *testing.T) {
+func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ firstHasMarker, witnessesMissIt, witnessesGoBack bool }{
 		"a restart, then a snapshot":          {firstHasMarker: true},
@@ -177,8 +177,8 @@ func TestOnlyOneDiskRedeemsADeposit(t *testing.T) {
 }
 
 // Two machines are copied during planned stops, and their next starts reach no witness in time. They take a write with the
-// third. Then they are set back, while that one is down.
-func TestSnapshotsDoNotRedeemTheDepositsOfClaimsThatTimedOut(t *testing.T) {
+// third. Then they are rolled back, while that one is down.
+func TestSnapshotsDoNotRedeemTheEscrowsOfClaimsThatTimedOut(t *testing.T) {
 	t.Parallel()
 	w, id := worldWithOneShard(t, 9)
 	holders := w.holders(id)
@@ -213,7 +213,7 @@ func TestSnapshotsDoNotRedeemTheDepositsOfClaimsThatTimedOut(t *testing.T) {
 }
 
 // The snapshot is stopped in good order while it still waits for its witnesses, and finds three others that answer.
-func TestADiskThatIsUnprovenMakesNoDeposit(t *testing.T) {
+func TestADiskThatIsUnprovenMakesNoEscrow(t *testing.T) {
 	t.Parallel()
 	w, id := worldWithOneShard(t, 9)
 	holders := w.holders(id)
@@ -237,7 +237,7 @@ func TestADiskThatIsUnprovenMakesNoDeposit(t *testing.T) {
 	}
 }
 
-// A deposit says that a disk is current, and not that its node is still wanted.
+// An escrow says that a disk is current, and not that its node is still wanted.
 func TestAPairThatWasGivenUpDuringPlannedStopsAnswersNothing(t *testing.T) {
 	t.Parallel()
 	w, id := worldWithOneShard(t, 9)
@@ -261,11 +261,11 @@ func TestAPairThatWasGivenUpDuringPlannedStopsAnswersNothing(t *testing.T) {
 		w.fail("the pair serves")
 	}
 	if pair[0].process != first || first.host.Rejoining() > 0 {
-		w.fail("the deposit was not redeemed, so the test shows nothing")
+		w.fail("the escrow was not redeemed, so the test shows nothing")
 	}
 }
 
-func TestACopiedDirectoryRedeemsNoDeposit(t *testing.T) {
+func TestACopiedDirectoryRedeemsNoEscrow(t *testing.T) {
 	t.Parallel()
 	w, id := worldWithOneShard(t, 6)
 	holders := w.holders(id)

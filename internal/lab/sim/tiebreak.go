@@ -55,7 +55,7 @@ func (w *world) forgetTie() {
 			if w.onPromotion != nil {
 				w.onPromotion = nil
 				returner.keepDown(max(thawAt-w.now, 0)+2*time.Second, false)
-				m.setBack(old)
+				m.rolledBack(old)
 			}
 		}
 		atPromotion := w.chance(50)

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
 // The simulation's other restores are block-exact snapshots, or copies that were adopted. Here nobody adopts them.
@@ -11,7 +11,7 @@ import (
 // copyFiles returns the disk as a node finds it after its files were copied.
 func (m *machine) copyFiles() *disk {
 	d := m.copyDisk()
-	d.origin = birthmark.Copied
+	d.origin = fingerprint.Copied
 	return d
 }
 
@@ -40,7 +40,7 @@ func (w *world) runOn(disks map[*machine]*disk) (undo func()) {
 				m.marker.Forget() // Its process may have been down already.
 				m.disk, disks[m] = disks[m], m.disk
 				w.rebooted = append(w.rebooted, m.disk.node)
-				w.note("%s gets another disk (a copy: %v)", m, m.disk.origin != birthmark.Own)
+				w.note("%s gets another disk (a copy: %v)", m, m.disk.origin != fingerprint.Own)
 			}
 		}
 		w.bootAll(disks)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -61,7 +61,7 @@ func TestAMajorityOfCopiesDecidesNothing(t *testing.T) {
 	}
 }
 
-// The live catalog confirms the copies' views, so only their birthmarks hold them back, also after a power cut.
+// The live catalog confirms the copies' views, so only their fingerprints hold them back, also after a power cut.
 func TestCopiesDecideNothingBesideALiveCatalog(t *testing.T) {
 	t.Parallel()
 	w, id := apartFromTheCatalog(t)
@@ -111,7 +111,7 @@ func (w *world) adoptAsAdvised(m *machine) {
 		w.fail("status does not advise to adopt the copy, and only that:\n%s", said)
 	}
 	m.crash(false)
-	m.disk.origin = birthmark.Own
+	m.disk.origin = fingerprint.Own
 	m.boot()
 }
 
@@ -178,8 +178,8 @@ func TestAPowerCutNeedsAnOperatorOnlyUntilACopyHasCaughtUp(t *testing.T) {
 		copies := filesOf(m)
 		w.sleep(time.Second)
 		w.runOn(copies)
-		w.await("the copy to hear the catalog", func() bool { return m.disk.origin != birthmark.Copied })
-		caughtUp := func() bool { return m.disk.origin == birthmark.Own }
+		w.await("the copy to hear the catalog", func() bool { return m.disk.origin != fingerprint.Copied })
+		caughtUp := func() bool { return m.disk.origin == fingerprint.Own }
 		if seed%4 == 0 { // Otherwise a copy that always needed an operator would pass.
 			w.await("the copy to become the node's own", caughtUp)
 		}

@@ -72,7 +72,7 @@ func named(g *wire.Group, id api.ReplicaID) bool {
 	return len(g.Restarts) > 0 && slices.ContainsFunc(g.Restarts[len(g.Restarts)-1].Vector, func(i *wire.Incarnation) bool { return i.Replica == id })
 }
 
-// Every replica moves twice. Each machine is then set back so that it has one that the catalog has dropped: one of the first group, and one of the second.
+// Every replica moves twice. Each machine is then rolled back so that it has one that the catalog has dropped: one of the first group, and one of the second.
 func TestAnOldGroupDoesNotGoOnBesideALaterOne(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
@@ -169,7 +169,7 @@ func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 		w.drain(late, time.Hour)
 		w.await("the drain", func() bool { return !w.view.Holders()[late.disk.node] })
 		w.sleep(time.Second)
-		// The newcomer is set back to before it had replicas, and keeps its view.
+		// The newcomer is rolled back to before it had replicas, and keeps its view.
 		keeper := w.machines[4]
 		keeper.crash(true)
 		empty := keeper.newDisk()
@@ -283,7 +283,7 @@ func TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing(t *testing.T) 
 	w.serves("after the give-up")
 }
 
-// The same where it is set back to when it held them, and has lost their states.
+// The same where it is rolled back to when it held them, and has lost their states.
 func TestAFormerHolderThatHasLostItsStateDoesNotSayThatItHadNothing(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
@@ -307,7 +307,7 @@ func TestAFormerHolderThatHasLostItsStateDoesNotSayThatItHadNothing(t *testing.T
 	w.serves("after the give-up")
 }
 
-// Everything moves to three newcomers, which are then set back to before they had it. The other nodes still have the latest view.
+// Everything moves to three newcomers, which are then rolled back to before they had it. The other nodes still have the latest view.
 func TestShardsWhoseReplicasAreAllEmpty(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {

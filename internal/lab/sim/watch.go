@@ -46,7 +46,7 @@ type truth struct {
 	verdictAt uint64
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
-	// witnessed is how many commands of the line some disk that is left had, when others were set back.
+	// witnessed is how many commands of the line some disk that is left had, when others were rolled back.
 	witnessed uint64
 	// The ancestry outlasts a loss.
 	*ancestry
@@ -208,12 +208,12 @@ func (w *watched) Rows() uint64 {
 	return 0
 }
 
-func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied iter.Seq[[]byte]) *wire.Testimony {
-	machine, can := w.Machine.(shard.Testifier)
+func (w *watched) ListPending(to api.ShardID, question *wire.ListPending, unapplied iter.Seq[[]byte]) *wire.PendingValues {
+	machine, can := w.Machine.(shard.PendingLister)
 	if !can {
 		return nil
 	}
-	return machine.Testify(to, question, func(yield func([]byte) bool) {
+	return machine.ListPending(to, question, func(yield func([]byte) bool) {
 		unapplied(func(command []byte) bool { return yield(bytes.TrimSuffix(command, nextField)) })
 	})
 }

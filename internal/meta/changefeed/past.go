@@ -8,7 +8,7 @@ import (
 
 // A reader who keeps only a time cannot name each shard's timeline, as a cursor does. It keeps a digest of the past
 // instead: the sum, over all its hashes, of the timeline in which each reached that time. No election, split or merge
-// changes that afterwards. A shard that is set back to an earlier time reaches it again in another timeline.
+// changes that afterwards. A shard that is rolled back to an earlier time reaches it again in another timeline.
 
 // Modulus bounds a digest. It is a prime, so another timeline gives the same digest only once in so many times.
 type Modulus uint64

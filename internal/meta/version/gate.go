@@ -111,9 +111,14 @@ type record map[member]bool
 // renamed gives today's names of the messages that a record knows by others. A name is never sent or stored, but
 // without its line here a renamed message would pass for a new one, and Strip would empty it.
 var renamed = map[string]string{
-	"wire.Era":         "wire.ShardEra",
-	"wire.KeysVouched": "wire.ConfirmedKeys",
-	"wire.Vouch":       "wire.Resumption",
+	"wire.Deposit":          "wire.Escrow",
+	"wire.DepositStep":      "wire.EscrowStep",
+	"wire.DepositStep.Kind": "wire.EscrowStep.Kind",
+	"wire.Testify":          "wire.ListPending",
+	"wire.Testimony":        "wire.PendingValues",
+	"wire.Era":              "wire.ShardEra",
+	"wire.KeysVouched":      "wire.ConfirmedKeys",
+	"wire.Vouch":            "wire.Resumption",
 }
 
 // readRecord reads a record, whose lines begin with a type and a number, as in "v1.Node   2 name string".

@@ -5,7 +5,7 @@
 // took. The absence lasts until the catalog has said what became of the node. Until then
 //
 //   - the node takes no credentials that may have been revoked meanwhile (catalog/agent/keys.go); and
-//   - where it leads or campaigns, it counts no follower that has an absence too (host/fence.go).
+//   - where it leads or campaigns, it counts no follower that has an absence too (host/filter.go).
 //
 // Every majority thus has a node that stayed up, and so was not given up. The catalog has nobody to ask, so its own
 // replicas ask each other instead (replica/absence.go). The clock only ever adds a wait. model/absence.pml checks the

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/absence"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -52,7 +52,7 @@ func (h *Host) withoutAbsentSupport(envelopes []*wire.Envelope) []*wire.Envelope
 		return envelopes
 	}
 	// It is no use to a copy that the others have all answered, since its own original may have given them up.
-	catalogHeard := h.absences.catalogHeard.Load() == number && h.Origin() != birthmark.Copied
+	catalogHeard := h.absences.catalogHeard.Load() == number && h.Origin() != fingerprint.Copied
 	return slices.DeleteFunc(envelopes, func(e *wire.Envelope) bool {
 		return isSupport(e) && (e.ToShard != api.CatalogShard || !catalogHeard)
 	})
@@ -72,7 +72,7 @@ func isSupport(e *wire.Envelope) bool {
 // mayAnswer keeps a copied directory out of the catalog's inquiry. Its original may have given the asker up.
 // An unproven disk confirms no leader either, not even for a caller on its own node.
 func (h *Host) mayAnswer(round *wire.ReadIndex) bool {
-	return (round.Term != 0 || h.Origin() != birthmark.Copied) && !h.control.deposits.unproven.Load()
+	return (round.Term != 0 || h.Origin() != fingerprint.Copied) && !h.control.escrows.unproven.Load()
 }
 
 func (c *control) Absence() (number uint64, lasts bool) { return c.host.absences.Latest() }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func TestALongPauseLeavesKeysUnconfirmed(t *testing.T) {
 }
 
 func TestACopyDoesNotTellAnAbsentNodeThatItWasNotGivenUp(t *testing.T) {
-	for origin, want := range map[birthmark.Origin]int{birthmark.Own: 1, birthmark.Copied: 0} {
+	for origin, want := range map[fingerprint.Origin]int{fingerprint.Own: 1, fingerprint.Copied: 0} {
 		s := newSite(t)
 		s.origin.Store(uint32(origin))
 		s.sent = nil

@@ -136,7 +136,7 @@ func (h *Host) ReceiveOn(lane int, from api.NodeID, data []byte) error {
 	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
 		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
 	}
-	frame.post(h.answerRounds(h.workers[lane].endpoint, from, h.fence(from, &frame.Frame)))
+	frame.post(h.answerRounds(h.workers[lane].endpoint, from, h.filter(from, &frame.Frame)))
 	return nil
 }
 

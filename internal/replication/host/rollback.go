@@ -69,12 +69,12 @@ func (c *control) partners(yield func(api.NodeID) bool) {
 
 func (c *control) meetChallenges() { c.host.rollbacks.MeetChallenges(c.partners, c.Now()) }
 
-// checkStamps returns the envelopes of a frame that its stamps allow. If they show that this machine was set back,
+// checkStamps returns the envelopes of a frame that its stamps allow. If they show that this machine was rolled back,
 // the node starts again as after a reboot.
 func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	verdict := h.rollbacks.Take(from, frame.Stamps, h.cfg.Clock.Now())
 	// The replicas of an unproven disk take no part, and it needs its witnesses' answers to learn that it is old.
-	if verdict == rollback.SetBack && !h.control.deposits.unproven.Load() {
+	if verdict == rollback.RolledBack && !h.control.escrows.unproven.Load() {
 		h.noteRollback(from)
 	}
 	if verdict == rollback.Heed {
@@ -87,7 +87,7 @@ func (h *Host) noteRollback(shownBy api.NodeID) {
 	known := h.rollbacks.noticed.Swap(true)
 	if !known {
 		h.cfg.Marker.Forget()
-		h.cfg.Log.Warn("this machine has been set back to a snapshot, so the node starts again, and its replicas ask the others", "shown_by", shownBy)
+		h.cfg.Log.Warn("this machine has been rolled back to a snapshot, so the node starts again, and its replicas ask the others", "shown_by", shownBy)
 		h.control.lane.Post(h.cfg.Restart)
 	}
 }

@@ -132,7 +132,7 @@ func (m *Machine) Advance() {
 		if !m.ofCatalog() && !m.hasSavedView() {
 			return // As with any give-up: see HeedGiveUps.
 		}
-		m.logger.Error("every replica has been set back to before a move, " +
+		m.logger.Error("every replica has been rolled back to before a move, " +
 			"so the shard goes on without the voters that were deleted since")
 		m.giveUpEach(deleted)
 	}
@@ -140,16 +140,16 @@ func (m *Machine) Advance() {
 	if m.mayFound(facts) && m.mayDecide(facts) {
 		m.do.Soon(m.foundAnew)
 	}
-	byCanvass := m.ofCatalog() && m.lacksOnlyPlan(facts)
-	if byCanvass && m.wouldRivalTheCatalog(facts) {
+	byRecoveryPoll := m.ofCatalog() && m.lacksOnlyPlan(facts)
+	if byRecoveryPoll && m.wouldRivalTheCatalog(facts) {
 		m.record.markMaybeOld()
 		m.do.Soon(func() { m.giveWay(nil) })
 		return
 	}
 	if term := m.advance(facts); term != 0 {
 		invariant.Check(m.InRaft(), "a replica enters Raft only once it has its answers")
-		if byCanvass {
-			m.record.setCanvassed(true)
+		if byRecoveryPoll {
+			m.record.setRecoveryPolled(true)
 		}
 		m.enterRaft(term)
 	}
@@ -186,7 +186,7 @@ func (m *Machine) foundAnew() {
 // knows nothing of that has confirmed its view. That one works without this replica, which would lead a second.
 func (m *Machine) wouldRivalTheCatalog(facts Facts) bool {
 	standing, group, unrecorded := m.node.Standing(), m.newestGroup(facts), m.Unrecorded(m.listing())
-	return standing.Confirmed && standing.Canvassed && shard.GiveUpCount(m.node.View().Version) < m.CountGivenUp() &&
+	return standing.Confirmed && standing.RecoveryPolled && shard.GiveUpCount(m.node.View().Version) < m.CountGivenUp() &&
 		group.IsMajority(group.Voting(), func(id api.ReplicaID) bool { return slices.Contains(unrecorded, id) })
 }
 

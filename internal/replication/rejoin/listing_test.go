@@ -23,7 +23,7 @@ func TestARemovedVoterStaysUntilItsRemovalIsSealed(t *testing.T) {
 	}
 	r.fake.applied.Group = &wire.Group{Voters: members("b"), Index: 6}
 	if goes(true, 6) {
-		t.Error("it goes with an entry that the others may have been set back to before")
+		t.Error("it goes with an entry that the others may have been rolled back to before")
 	}
 	if goes(false, 7) {
 		t.Error("it goes by the answer of a disk that may have been given up, or abandoned")

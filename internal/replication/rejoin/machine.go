@@ -157,7 +157,7 @@ func New(c Config) *Machine {
 
 // Start has the replica recover, unless it was normal earlier in this incarnation of its node. Raft starts after it.
 func (m *Machine) Start() {
-	if m.record.stored.Canvassed && !m.node.Standing().Confirmed {
+	if m.record.stored.RecoveryPolled && !m.node.Standing().Confirmed {
 		// It went on because the nodes had bound themselves to its view, and that outlasts a restart only for a while.
 		m.record.markMaybeOld()
 	}
@@ -168,13 +168,13 @@ func (m *Machine) Start() {
 
 // Idle reports whether Tick has nothing to do. Only another event can change that.
 func (m *Machine) Idle() bool {
-	return m.phase == Normal && m.accuser == nil && !m.unlisted && !m.record.stored.Canvassed
+	return m.phase == Normal && m.accuser == nil && !m.unlisted && !m.record.stored.RecoveryPolled
 }
 
 // Tick must be called every shard.TickInterval, unless the machine is idle.
 func (m *Machine) Tick(now time.Duration) {
-	if m.record.stored.Canvassed && m.node.Standing().Confirmed && m.hasSavedEra() {
-		m.record.setCanvassed(false)
+	if m.record.stored.RecoveryPolled && m.node.Standing().Confirmed && m.hasSavedEra() {
+		m.record.setRecoveryPolled(false)
 		m.record.Store()
 	}
 	if accuser := m.accuser; accuser != nil {
@@ -249,7 +249,7 @@ func (m *Machine) plan() *api.Shard {
 // lost. The replica reports its version, and the catalog then soon passes it.
 func (m *Machine) planMayBeOld() bool {
 	if m.ofCatalog() {
-		return !m.node.Standing().Canvassed
+		return !m.node.Standing().RecoveryPolled
 	}
 	return !m.node.Standing().Confirmed || m.plan().GetVersion() > m.node.View().Version
 }

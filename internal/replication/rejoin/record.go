@@ -93,8 +93,8 @@ func (r *Record) markMaybeOld() { r.stored.NormalIn, r.stored.TargetIn = 0, 0 }
 // distrustTarget keeps the next recovery from going on to the stored target without new answers.
 func (r *Record) distrustTarget() { r.stored.TargetHolds = false }
 
-// setCanvassed notes that a replica of the catalog has gone on by a canvass, or that its view has since been confirmed.
-func (r *Record) setCanvassed(canvassed bool) { r.stored.Canvassed = canvassed }
+// setRecoveryPolled notes that a replica of the catalog has gone on by a recovery poll, or that its view has since been confirmed.
+func (r *Record) setRecoveryPolled(recoveryPolled bool) { r.stored.RecoveryPolled = recoveryPolled }
 
 // setRevived notes whether the replica recovers under a view that has written it off.
 func (r *Record) setRevived(revived bool) { r.stored.Revived = revived }

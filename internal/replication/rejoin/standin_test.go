@@ -124,7 +124,7 @@ func TestADisputedGiveUpAmongFiveRaisesADoubt(t *testing.T) {
 	}
 }
 
-// A later disk of the catalog told its plan to the others, and was then set back too. No view has that plan now.
+// A later disk of the catalog told its plan to the others, and was then rolled back too. No view has that plan now.
 // A node answers for a replica that it has never heard of only if the question names a later version than its view's.
 func TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists(t *testing.T) {
 	voters := []*api.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}}

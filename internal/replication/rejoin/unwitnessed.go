@@ -236,7 +236,7 @@ func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
 	return promotees
 }
 
-// deletedVoters returns the voters that the caller must give up. Every commit of their removal has been set back, and
+// deletedVoters returns the voters that the caller must give up. Every commit of their removal has been rolled back, and
 // their nodes have deleted them. That takes no operator, since nothing is left to wait for. It is for a voter to do, or
 // else for the last copy.
 func (s *State) deletedVoters(f Facts) []*api.Member {

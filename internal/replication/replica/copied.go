@@ -5,20 +5,20 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
 // AdvanceOrigin returns how far this lane's part of a copied store has caught up.
 //
 // It is not enough that the replicas which the copy holds have rejoined. The node's own disk may have held later ones,
 // which are made again, empty, only by the latest view, and only once an unlisted replica of their shard has gone.
-func (s *Set) AdvanceOrigin() birthmark.Origin {
-	if s.Origin == birthmark.Own || !s.standing.Confirmed || !s.hasSavedView() {
+func (s *Set) AdvanceOrigin() fingerprint.Origin {
+	if s.Origin == fingerprint.Own || !s.standing.Confirmed || !s.hasSavedView() {
 		return s.Origin
 	}
-	s.Origin = birthmark.CatchingUp
+	s.Origin = fingerprint.CatchingUp
 	if s.Rejoining() == 0 && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.rejoin.Unlisted() }) {
-		s.Origin = birthmark.Own
+		s.Origin = fingerprint.Own
 	}
 	return s.Origin
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // The catalog removes a shard that has been split or merged once its children have all its records. But a node may hear
-// of that much later, because it was away or has been restored. If the children have been set back meanwhile, its
+// of that much later, because it was away or has been restored. If the children have been rolled back meanwhile, its
 // replica may be the last copy of those records. So the catalog's plan alone does not delete it.
 //
 // The replica is closed, and asks its heirs, which are the shards that have its hashes now. It is deleted once each of

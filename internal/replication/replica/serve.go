@@ -109,8 +109,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
-	case req.GetTestify() != nil:
-		r.testify(req)
+	case req.GetListPending() != nil:
+		r.listPending(req)
 	case r.leadsAloneAfterAbsence():
 		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:

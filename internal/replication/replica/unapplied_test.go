@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-func TestATestimonyReadsMoreUnappliedCommandsThanItHoldsAtOnce(t *testing.T) {
+func TestAPendingValueReportReadsMoreUnappliedCommandsThanItHoldsAtOnce(t *testing.T) {
 	store, err := raftlog.Open(raftlog.Config{FS: vfs.NewMem(), Dir: "log", SegmentBytes: 4 << 20, RetainBytes: 64 << 20})
 	if err != nil {
 		t.Fatal(err)

@@ -1,4 +1,4 @@
-// Package rollback notices that a machine's memory and disk have been set back together, as by resuming a snapshot.
+// Package rollback notices that a machine's memory and disk have been rolled back together, as by resuming a snapshot.
 //
 // Nothing on such a machine shows it, but its peers have heard things that it no longer knows of. So every frame has a stamp of
 // how far its sender has got, and an echo of the highest stamp that the sender has had from the receiver. An echo that is
@@ -75,7 +75,7 @@ type peer struct {
 	mu            sync.Mutex
 	taken, stored uint64
 	challenges
-	// heard is the highest stamp of the run that spoke last. That run may be the one that was set back, so
+	// heard is the highest stamp of the run that spoke last. That run may be the one that was rolled back, so
 	// other keeps the highest of the incarnation's other runs.
 	heard, other stamp
 }
@@ -105,8 +105,8 @@ const (
 	Heed Verdict = iota
 	// Hold means that the sender has yet to meet a challenge, so its replicas must not be heeded.
 	Hold
-	// SetBack means that this machine has been set back.
-	SetBack
+	// RolledBack means that this machine has been rolled back.
+	RolledBack
 )
 
 // Take is given what a peer has appended to a frame.
@@ -121,7 +121,7 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 	own, echo, rest := d.stampFor(p), readStamp(b[stampBytes:]), b[2*stampBytes:]
 	other := stamp{position: le.Uint64(rest), run: le.Uint32(rest[8:])}
 	if d.isBehind(own, echo, other) {
-		return SetBack
+		return RolledBack
 	}
 	p.taken++
 	takenInAll := d.takenInAll.Add(1)

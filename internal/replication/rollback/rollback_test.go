@@ -35,7 +35,7 @@ func newNodes() (n *nodes) {
 
 func (n *nodes) sync(id api.NodeID) { n[id].Advance(n[id].position.Load() + 1) }
 
-func (n *nodes) send(from, to api.NodeID) bool { return n.verdict(from, to, 0) != SetBack }
+func (n *nodes) send(from, to api.NodeID) bool { return n.verdict(from, to, 0) != RolledBack }
 
 func (n *nodes) verdict(from, to api.NodeID, now time.Duration) Verdict {
 	return n[to].Take(from, n[from].Append(nil, to), now)
@@ -104,7 +104,7 @@ func TestDelaysLossesAndRestartsRaiseNoAlarm(t *testing.T) {
 			from := api.NodeID(r.IntN(3))
 			to := (from + 1 + api.NodeID(r.IntN(2))) % 3
 			sent = append(sent, frame{from, to, n[from].Append(nil, to)})
-			if f := sent[len(sent)-1-r.IntN(1+r.IntN(len(sent)))]; n[f.to].Take(f.from, f.stamps, 0) == SetBack {
+			if f := sent[len(sent)-1-r.IntN(1+r.IntN(len(sent)))]; n[f.to].Take(f.from, f.stamps, 0) == RolledBack {
 				t.Fatalf("seed %d: a false alarm at node %d", seed, f.to)
 			}
 			if r.IntN(10) == 0 {

@@ -12,7 +12,7 @@ import (
 // A shard's ancestors are the shards that its records have come from, by any number of splits and merges. It keeps how each
 // one's change log ended (wire/ancestors.go). By that it judges their tokens, and gives a retry the token that its first try got.
 
-// bequest returns the ancestors of a fenced parent's children.
+// bequest returns the ancestors of a sealed parent's children.
 func (m *machine) bequest(step *api.ReshardStep) []*wire.Ancestor {
 	return append(slices.Clip(m.timelines.Ancestors), wire.NewAncestor(step, m.id, m.timelines.Eras, m.state.Lsn))
 }

@@ -55,7 +55,7 @@ func (s *backfills) MayScan(id api.BuildID) bool {
 	l := s.leader
 	b := l.build(id)
 	return b != nil && b.State == api.Index_BUILDING && !b.scan.Done && !b.Paused &&
-		!l.fenced && l.fullDisks.roomToBackfill(b) &&
+		!l.sealed && l.fullDisks.roomToBackfill(b) &&
 		l.invalidator.revealed() >= b.scan.Start && // The new index must not show a change that is still hidden.
 		topology.Build(l.term.View().Table(l.table.Id), b.Build).GetState() == api.Index_BUILDING
 }

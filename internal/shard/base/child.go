@@ -41,7 +41,7 @@ func newChild(m *machine, term shard.Term) *child {
 func (c *child) Serve(req *shard.Request) {
 	if c.serving != nil {
 		c.serving.Serve(req)
-	} else if req.GetTestify() != nil {
+	} else if req.GetListPending() != nil {
 		req.Reply(&wire.Reply{}) // It has no attempts to list.
 	} else if !c.readEarly(req) {
 		c.early = append(c.early, req)

@@ -24,7 +24,7 @@ func (d *definer) followCatalog() {
 	l := d.leader
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
-	l.fencing = l.fenced || l.disowned(view)
+	l.sealing = l.sealed || l.disowned(view)
 	if d.proposed || table.GetVersion() <= l.table.GetVersion() || l.lessor.leasesOutlive(table) ||
 		l.contradicts(table) || d.putsOff(table) {
 		return
@@ -33,16 +33,16 @@ func (d *definer) followCatalog() {
 		return
 	}
 	d.proposed, d.putOff = true, putOff{}
-	wasFenced := l.fenced
+	wasSealed := l.sealed
 	table = table.CloneVT()
 	// A build that has failed lists the records that it failed on, and no shard needs those in its log.
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
 	table.Definitions = nil // Only backups need these.
 	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table), DroppedOrders: l.droppedOrders(table)}, func(any) {
 		d.proposed, l.definedAt = false, l.state.Lsn
-		if l.fenced && !wasFenced {
-			l.fencing = true
-			l.announceFence()
+		if l.sealed && !wasSealed {
+			l.sealing = true
+			l.announceSeal()
 		}
 		l.feeder.forgetRemovedBuilds()
 		l.expirer.Defined()
@@ -52,7 +52,7 @@ func (d *definer) followCatalog() {
 }
 
 // awaitsTransactions reports whether a definition cannot be logged yet. A prepared branch would lack the mutations
-// of a new build. Neither it nor a decision would outlast a fence, since only records go to the children.
+// of a new build. Neither it nor a decision would outlast a seal, since only records go to the children.
 func (d *definer) awaitsTransactions(table *api.Table) bool {
 	l := d.leader
 	t := &l.txns
@@ -90,7 +90,7 @@ type putOff struct {
 func (d *definer) putsOff(table *api.Table) bool {
 	l := d.leader
 	if d.putOff.version != table.Version {
-		if l.table == nil || l.disowned(l.term.View()) && !l.fenced || d.concerns(table) {
+		if l.table == nil || l.disowned(l.term.View()) && !l.sealed || d.concerns(table) {
 			return false
 		}
 		if d.putOff.version == 0 {
@@ -108,7 +108,7 @@ func (d *definer) concerns(table *api.Table) bool {
 	l := d.leader
 	unsettled := func(x *api.Index) bool { return x.State != api.Index_READY && len(x.Ranges) > 0 }
 	if table.WantedShards == 0 || table.Dropping || slices.ContainsFunc(table.Indexes, unsettled) ||
-		topology.Has(table.Ranges, l.id) == l.fenced || !topology.ParentIn(table, l.id).EqualVT(topology.ParentIn(l.table, l.id)) {
+		topology.Has(table.Ranges, l.id) == l.sealed || !topology.ParentIn(table, l.id).EqualVT(topology.ParentIn(l.table, l.id)) {
 		return true
 	}
 	indexes := slices.DeleteFunc(slices.Clone(table.Indexes), func(x *api.Index) bool { return !kept(x) })

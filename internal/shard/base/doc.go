@@ -90,7 +90,7 @@
 //	dirtylog.go      which rows have changed while children copy them
 //	export.go        reading one such answer
 //	rows.go          which rows go to a child, and in what form
-//	fence.go         giving the records up to those children for good
+//	seal.go         giving the records up to those children for good
 //	child.go         filling a new shard from its parents, until it can serve
 //	fill.go          applying what it has pulled
 //	earlyreads.go    answering reads while a merge waits for some other parent
@@ -110,6 +110,6 @@
 //	timelines.go     telling this shard's changes from any that it has lost
 //	eras.go          keeping the versions and tokens of lost changes from passing for others
 //	reconcile.go     holding answers back while an index may still have lost changes
-//	testimony.go     what a stalled shard tells an unconfirmed unique index
+//	pendingvalues.go     what a stalled shard tells an unconfirmed unique index
 //	remains.go       reading the records of a replica that was set aside
 package base

@@ -11,7 +11,7 @@ import (
 )
 
 // The child of a merge takes no write until it has the last rows of every parent, and one that has lost its majority keeps it waiting.
-// The other parents' records can be read meanwhile. Those parents are fenced, and nobody but this child can write them again.
+// The other parents' records can be read meanwhile. Those parents are sealed, and nobody but this child can write them again.
 // So once a barrier has shown that it has yet to begin, its copies are the records as they are now.
 
 // readEarly answers a read by key if the child has the last rows of the record's parent, and reports whether it has taken the request.
@@ -71,7 +71,7 @@ func (c *child) finalTable() *api.Table {
 }
 
 // finalCopy returns the copy of a record's parent if that is final, or else nil. A child whose
-// step has ended has been set back, and cannot tell what has become of the record since.
+// step has ended has been rolled back, and cannot tell what has become of the record since.
 func (c *child) finalCopy(key []byte) *wire.Copy {
 	table := c.finalTable()
 	step := topology.ChildIn(c.term.View().Table(table.GetId()), c.id)

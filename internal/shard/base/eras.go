@@ -20,7 +20,7 @@ import (
 //
 // A table that follows another of its name begins with an era too. So does any once the catalog has had one, which may have lost such a table.
 //
-// No era begins behind a fence, which fixes the last LSN, nor in a child that has no LSN yet. One that falls due there
+// No era begins behind a seal, which fixes the last LSN, nor in a child that has no LSN yet. One that falls due there
 // is noted as due. The child inherits that, and its first leader begins the era before it takes a write.
 //
 // Unlike a timeline, an era does not begin with each leader. So all are kept, and a session's token does not grow with elections.
@@ -41,7 +41,7 @@ const (
 func (l *leader) resumeIfRebooted() {
 	vector := l.term.CrashVector()
 	rebooted := len(vector) > 0 && !slices.EqualFunc(vector, l.state.LoggedVector, (*wire.Incarnation).EqualVT)
-	due := l.state.EraDue && !l.fenced
+	due := l.state.EraDue && !l.sealed
 	if l.resuming || !rebooted && !due {
 		return
 	}
@@ -94,7 +94,7 @@ func (m *machine) resume(v *wire.Resumption) {
 	m.state.LoggedVector = v.Vector
 	switch {
 	case v.Era == 0:
-	case m.fenced:
+	case m.sealed:
 		m.state.EraDue = true
 	default:
 		m.state.EraDue = false
@@ -105,7 +105,7 @@ func (m *machine) resume(v *wire.Resumption) {
 
 // beginEraOfGiveUp needs no command. Every replica must give the era the same id, so that is a hash of where it begins.
 func (m *machine) beginEraOfGiveUp() {
-	if m.fenced {
+	if m.sealed {
 		m.state.EraDue = true
 		return
 	}

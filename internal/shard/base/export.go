@@ -23,9 +23,9 @@ type export struct {
 	// divides says that the pull may end inside a commit.
 	divides bool
 	lsn     api.LSN
-	// trailBytes is how much of the trail goes along, and fenced says that writes are waiting.
+	// trailBytes is how much of the trail goes along, and sealed says that writes are waiting.
 	trailBytes int
-	fenced     bool
+	sealed     bool
 	pulled     *wire.Pulled
 }
 
@@ -44,7 +44,7 @@ func (e *export) read(space kv.Reader) {
 		to.Behind = 0
 	}
 	isChilds := func(key []byte) bool { return e.wants(append([]byte{recordPrefix}, key...)) }
-	trail.Rows(trailPrefix).Bequeath(space, e.pulled, e.trailBytes, e.fenced, isChilds)
+	trail.Rows(trailPrefix).Bequeath(space, e.pulled, e.trailBytes, e.sealed, isChilds)
 }
 
 func (e *export) wants(key []byte) bool {

@@ -215,8 +215,8 @@ func (fd *feeder) subscribe(
 	}
 	switch {
 	case reply.More || reply.Trimmed:
-	case l.fenced: // Its children may have committed anything since, so it proves and promises nothing.
-		reply.Fence = topology.ParentIn(l.table, l.id)
+	case l.sealed: // Its children may have committed anything since, so it proves and promises nothing.
+		reply.Seal = topology.ParentIn(l.table, l.id)
 	default:
 		f.subscriber = from
 		f.pushed = 0

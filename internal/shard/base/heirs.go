@@ -11,7 +11,7 @@ import (
 )
 
 // A shard's heirs are the shards that have its records now. A node may be left with a replica of a parent long after
-// its split, and if the children have been set back since, that is the last copy of some writes. So the node asks the
+// its split, and if the children have been rolled back since, that is the last copy of some writes. So the node asks the
 // heirs before it deletes the replica, and whoever extracts records from old disks must tell which copies are outdated.
 
 // Heirs makes a base shard a shard.Parent. This replica's own definition may be from long before its step.
@@ -57,7 +57,7 @@ func Rivals(a, b shard.Machine) bool {
 		!follows(m, n.lastWrite()) && !follows(n, m.lastWrite())
 }
 
-// hashes returns the range that the shard has, or had until its fence. That is unknown
+// hashes returns the range that the shard has, or had until its seal. That is unknown
 // for a child whose table was dropped before the cutover, and for remains that have lost their id.
 func (m *machine) hashes() (first, last uint64, known bool) {
 	ranges, end := m.table.Ranges, ^uint64(0)

@@ -31,7 +31,7 @@ func (l *leader) Idle() bool {
 
 // changesShape reports whether the catalog is waiting for this shard's reports, to go on with a split, merge or drop.
 func (l *leader) changesShape() bool {
-	return l.fencing || l.state.Dirty != nil || l.table.Dropping || topology.ChildIn(l.table, l.id) != nil
+	return l.sealing || l.state.Dirty != nil || l.table.Dropping || topology.ChildIn(l.table, l.id) != nil
 }
 
 // Idle implements shard.Idler.

@@ -166,11 +166,11 @@ func (l *leader) replyWhenApplied(
 		req.Reply(&wire.Reply{})
 	case len(open) == 0 && req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
 		// The homes of these branches may be stalled, and each may have committed there.
-		undecided := &wire.Testimony{Through: l.state.Lsn}
+		undecided := &wire.PendingValues{Through: l.state.Lsn}
 		for _, b := range branches {
 			undecided.Values = appendTaken(undecided.Values, b.whole.commit.Mutations, req.From.Shard)
 		}
-		req.Reply(&wire.Reply{Result: &wire.Reply_Testimony{Testimony: undecided}})
+		req.Reply(&wire.Reply{Result: &wire.Reply_PendingValues{PendingValues: undecided}})
 	default:
 		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches, listAt) })
 	}

@@ -54,8 +54,8 @@ type leader struct {
 	backfills   *backfills
 	reconciling *reconciliation // nil unless an index may have changes that this shard has lost
 
-	// fencing says that other shards have the records, by the log or by the view.
-	fencing bool
+	// sealing says that other shards have the records, by the log or by the view.
+	sealing bool
 	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
 	filled func() []api.ReplicaID
 	// These say that a command is on its way through the log: a new crash vector, or the aging of results.
@@ -79,7 +79,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
 		machine: m, term: term, electedAt: term.Now(),
 		cachedRecords: newCachedRecords(m, m.options.CacheBytes), resultFinder: newResultFinder(m, term),
-		timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
+		timeline: term.Rand().Uint64() | 1, sealing: m.sealed,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
 	l.reads = reads{cachedRecords: &l.cachedRecords, term: term, locks: &l.locks, send: l.replyOnceRevealed}
@@ -124,7 +124,7 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.endsTransaction(req):
 		return
-	case l.table.Dropping && !l.outlastsDrop(req), l.fencing && !outlastsFence(req):
+	case l.table.Dropping && !l.outlastsDrop(req), l.sealing && !outlastsSeal(req):
 		req.Fail(l.gone())
 		return
 	case l.table.Restoring && isClients(req):
@@ -149,7 +149,7 @@ func (l *leader) Serve(req *shard.Request) {
 		l.feeder.fetch(req, op.Fetch)
 	case *wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
-	case *wire.Request_Testify:
+	case *wire.Request_ListPending:
 		l.listAttempts(req)
 	case *wire.Request_Aggregate:
 		l.aggregator.Add(l.term, req, op.Aggregate)
@@ -205,7 +205,7 @@ func (l *leader) Tick() {
 
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
-	r.Base.Fenced = l.fenced
+	r.Base.Sealed = l.sealed
 	if topology.ChildIn(l.term.View().Table(l.table.GetId()), l.id) != nil {
 		r.Base.Filled = l.filled()
 	}

@@ -126,7 +126,7 @@ func (ls *lessor) grant(b *build, f *feed, to api.LeaderID, now time.Duration) b
 }
 
 // leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must
-// then wait. A build that is replaced by a rebuild is removed before its shards have logged their fences.
+// then wait. A build that is replaced by a rebuild is removed before its shards have logged their seals.
 func (ls *lessor) leasesOutlive(table *api.Table) bool {
 	l := ls.leader
 	for _, b := range l.builds {

@@ -79,8 +79,8 @@ type machine struct {
 	table    *api.Table
 	primary  *schema.Index
 	locals   []*schema.Index
-	fenced   bool // the definition gives this shard's records to its children
-	// The definition gives this shard the records with hashes from firstHash to lastHash, unless it is fenced.
+	sealed   bool // the definition gives this shard's records to its children
+	// The definition gives this shard the records with hashes from firstHash to lastHash, unless it is sealed.
 	firstHash, lastHash uint64
 	builds              []*build
 	timelines           wire.Timelines
@@ -161,7 +161,7 @@ func (m *machine) Rows() uint64 { return m.state.Rows }
 func (m *machine) Table() *api.Table { return m.table }
 
 // Begin raises the resolved watermark past every attempt of an earlier leader.
-// After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
+// After a give-up it also skips the LSNs that lost entries may have used, unless a seal has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {
 	if shard.GiveUpCount(term) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {
 		m.beginEraOfGiveUp()
@@ -329,7 +329,7 @@ func (m *machine) adopt(table *api.Table) {
 	old := m.state.Scans
 	m.prepared = schema.Prepare(table)
 	m.table, m.primary, m.locals = m.prepared.Table, m.prepared.Primary, m.prepared.Locals
-	m.fenced = !topology.Has(table.Ranges, m.id)
+	m.sealed = !topology.Has(table.Ranges, m.id)
 	if at := topology.Position(table.Ranges, m.id); at >= 0 {
 		m.firstHash, m.lastHash = table.Ranges[at].Start, topology.LastHash(table.Ranges, at)
 	}

@@ -15,7 +15,7 @@ import (
 // while those go on serving. A parent notes which rows each commit touches in a dirty log, and sends those again as they
 // are by then. It stores nothing about a child: each pull says how far that has come, so any leader can answer it.
 //
-// That ends with its fence (fence.go). docs/design-splits.md has the whole protocol.
+// That ends with its seal (seal.go). docs/design-splits.md has the whole protocol.
 
 const (
 	// A child applies a pull in one go, so it is small enough not to hold up a lane.
@@ -38,12 +38,12 @@ type parent struct {
 	paces map[api.ShardID]pace
 }
 
-// final reports whether children may serve from the rows as they are. The fence is not enough in two cases. A child
+// final reports whether children may serve from the rows as they are. The seal is not enough in two cases. A child
 // would show a change that is still hidden here, while an index shard shows the record as it was. And a new crash
 // vector that is on its way through the log may make an era due, of which the children must be told with the last rows.
 func (p *parent) final() bool {
 	l := p.leader
-	return l.fenced && l.locks.OldestHidden() == 0 && !l.resuming
+	return l.sealed && l.locks.OldestHidden() == 0 && !l.resuming
 }
 
 func (p *parent) pull(req *shard.Request, pull *wire.Pull) {
@@ -82,8 +82,8 @@ func (p *parent) answerPull(req *shard.Request) {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d keeps no dirty log for shard %d", l.id, req.From.Shard))
 			return
 		}
-		if !l.fencing && (l.txns.Stuck() || l.txns.home.Stuck()) {
-			// The fence would have to wait, and all writes with it. A child that cannot catch up is not cut over to.
+		if !l.sealing && (l.txns.Stuck() || l.txns.home.Stuck()) {
+			// The seal would have to wait, and all writes with it. A child that cannot catch up is not cut over to.
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a transaction of shard %d waits for another shard", l.id))
 			return
 		}
@@ -100,7 +100,7 @@ func (p *parent) answerPull(req *shard.Request) {
 		e := &export{
 			table: l.table, first: span.First, last: span.Last, rows: rows, bytes: maxPullBytes,
 			divides: l.hasFormat5(), lsn: l.state.Lsn, pulled: &wire.Pulled{To: to},
-			trailBytes: max(roundTrailBytes/len(step.Parents), maxPullBytes/2), fenced: l.fencing,
+			trailBytes: max(roundTrailBytes/len(step.Parents), maxPullBytes/2), sealed: l.sealing,
 		}
 		doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings)
 		if l.term.Now() < p.paces[req.From.Shard].brakeEnds { // With small pulls it would fall behind again at once.

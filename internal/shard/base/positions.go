@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A shard that is set back to old disks uses its commit times again. A reader from the lost history would then keep
+// A shard that is rolled back to old disks uses its commit times again. A reader from the lost history would then keep
 // changes that are gone, or skip new ones. So a position names the leader's timeline (timelines.go) beside its time,
 // and the shard notes at which time each timeline ended. A power cut that loses nothing only ends a timeline, as an
 // election does, and expires no position.

@@ -48,7 +48,7 @@ func (l *leader) serveRead(req *shard.Request) {
 	})
 }
 
-// answerRead looks again whether the shard is closed, since a fence may have been logged while the read was queued.
+// answerRead looks again whether the shard is closed, since a seal may have been logged while the read was queued.
 func (l *leader) answerRead(req *shard.Request) {
 	if req.Answered() {
 		return
@@ -91,7 +91,7 @@ func (r *reads) answer(req *shard.Request) {
 	}
 }
 
-// gone is the refusal of a shard that has logged a fence. It has the caller read the catalog again.
+// gone is the refusal of a shard that has logged a seal. It has the caller read the catalog again.
 func (m *machine) gone() *api.Error {
 	if m.table.Dropping {
 		return api.Errorf(api.Error_SHARD_GONE, "table %q has been dropped", m.table.Name)
@@ -104,7 +104,7 @@ func (m *machine) owns(key []byte, err error) *api.Error {
 	if err != nil {
 		return shard.AsError(err)
 	}
-	if hash := schema.RecordHash(m.table, key); m.fenced || hash < m.firstHash || hash > m.lastHash {
+	if hash := schema.RecordHash(m.table, key); m.sealed || hash < m.firstHash || hash > m.lastHash {
 		return api.Errorf(api.Error_INVALID, "the key does not belong to shard %d", m.id)
 	}
 	return nil

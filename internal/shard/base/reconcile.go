@@ -56,7 +56,7 @@ func (r *reconciliation) end() {
 func (r *reconciliation) tick() {
 	l := r.leader
 	view := l.term.View()
-	if l.fenced { // It answers no client again, and its children reconcile in its place.
+	if l.sealed { // It answers no client again, and its children reconcile in its place.
 		r.end()
 		l.serveEarly()
 		return
@@ -115,8 +115,8 @@ func (r *reconciliation) askToAgree(to api.ShardID) {
 // that the lost history abandoned, and the index has then ended its claim without any lost change.
 func (r *reconciliation) agrees(index *wire.ReconcileReply) bool {
 	l := r.leader
-	if l.fenced {
-		return false // The fence may have come before the era, which then never began. The next tick ends the asking.
+	if l.sealed {
+		return false // The seal may have come before the era, which then never began. The next tick ends the asking.
 	}
 	eras := l.timelines.Eras
 	return l.hasAllOf(index.Has) && (!index.Denies || !l.resuming && index.Has.Checkpoint > eras[len(eras)-1].After)

@@ -8,9 +8,9 @@ import (
 )
 
 // The leader asks its indexes as it proposes the era, and an answer may come before its next tick.
-func TestAnIndexMayAnswerAParentWhoseFenceHasOvertakenItsFirstEra(t *testing.T) {
+func TestAnIndexMayAnswerAParentWhoseSealHasOvertakenItsFirstEra(t *testing.T) {
 	m := Open(1, memkv.New().Space(1), nil, Options{}).(*machine)
-	m.fenced = true
+	m.sealed = true
 	m.resume(&wire.Resumption{Era: 7})
 	r := &reconciliation{leader: &leader{machine: m}}
 	if r.agrees(&wire.ReconcileReply{Has: &wire.Fetch{}, Denies: true}) {

@@ -15,9 +15,9 @@ const (
 	minTendInterval, maxTendInterval = 250 * time.Millisecond, 10 * time.Second
 )
 
-// advance does nothing behind a fence, for the children may have begun from the time as it was.
+// advance does nothing behind a seal, for the children may have begun from the time as it was.
 func (m *machine) advance(a *wire.Advance) {
-	if !m.capturing() || m.fenced {
+	if !m.capturing() || m.sealed {
 		return
 	}
 	s := m.state.Captured

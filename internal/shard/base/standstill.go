@@ -21,7 +21,7 @@ type standstill struct {
 
 // ReadBeside makes a base shard a shard.Standstill. An era that is due or unreconciled needs commits before any answer.
 func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
-	if m.table == nil || m.table.Dropping || m.table.Restoring || m.fenced || m.state.EraDue {
+	if m.table == nil || m.table.Dropping || m.table.Restoring || m.sealed || m.state.EraDue {
 		return nil
 	}
 	if m.state.Unreconciled || shard.GiveUpCount(term.Number()) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {

@@ -79,7 +79,7 @@ func (sm *summarizer) mayHaveEpoch(now time.Duration) bool {
 	l := sm.leader
 	crowded := l.logBytes() > max(uint64(l.options.MaxLogBytes)/crowdedLogPart, uncrowdedLogBytes)
 	withholdsLease := func(b *build) bool { return b.usesMarks() && !l.lessor.mayLease(b) }
-	may := !l.fenced && !l.inLimbo() && !crowded && !slices.ContainsFunc(l.builds, withholdsLease)
+	may := !l.sealed && !l.inLimbo() && !crowded && !slices.ContainsFunc(l.builds, withholdsLease)
 	if e := sm.epoch; e != nil {
 		span := wire.Feed{After: e.past[0].lsn, Through: l.state.Lsn}
 		l.nameTimeline(&span)

@@ -15,7 +15,7 @@ import (
 
 // A timeline is kept for as long as the change log reaches back to it, since an index shard that is away may be there.
 const (
-	// minTimelines are kept in any case, for an index shard that is set back.
+	// minTimelines are kept in any case, for an index shard that is rolled back.
 	minTimelines = 256
 	// maxTimelines bounds what each new leader stores again. An index shard that has slept through more cannot be checked, and is rebuilt.
 	maxTimelines = 1 << 14

@@ -127,7 +127,7 @@ func (l *leader) proposeTxn(c *wire.TxnCommand, done func(any)) {
 }
 
 // endsTransaction serves the requests that bring a transaction to its end, and reports whether this is one.
-// Nothing may hold those back or refuse them, since a fence and a drop wait for that end.
+// Nothing may hold those back or refuse them, since a seal and a drop wait for that end.
 func (l *leader) endsTransaction(req *shard.Request) bool {
 	switch op := req.Op.(type) {
 	case *wire.Request_TxnResolution:

@@ -129,7 +129,7 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 	ask := req.GetChanges()
 	from, absent := ask.From, changefeed.Absent(l.table, ask.Backup)
 	switch view := l.term.View(); {
-	case l.fencing, l.table.Dropping && !l.outlastsDrop(req):
+	case l.sealing, l.table.Dropping && !l.outlastsDrop(req):
 		return l.gone()
 	case from == nil || from.First > from.Last || from.TimeUs < 0 || !l.ownsSpan(changefeed.Span(from)):
 		return api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)

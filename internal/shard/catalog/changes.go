@@ -43,7 +43,7 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 		return nil
 	}
 	if c.Era != nil && *c.Era != l.ahead.History().CatalogEra() {
-		return api.Errorf(api.Error_CONDITION_FAILED, "the cluster may have been set back since table %q was checked", t.Name)
+		return api.Errorf(api.Error_CONDITION_FAILED, "the cluster may have been rolled back since table %q was checked", t.Name)
 	}
 	for _, err := range []error{schema.CheckExpiry(t.Key, c.Expires), schema.CheckRetention(c.Changes)} {
 		if err != nil {
@@ -65,7 +65,7 @@ func (l *leader) untilLogged(id api.TableID) func() *api.Error {
 		if t == nil {
 			return nil
 		}
-		behind := l.roll.heard.unfenced(l.machine.view, topology.MayServe(t), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= version })
+		behind := l.roll.heard.unsealed(l.machine.view, topology.MayServe(t), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= version })
 		if len(behind) == 0 {
 			return nil
 		}

@@ -11,16 +11,16 @@ import (
 
 // A shard that is cut off from the catalog goes on serving, and so do the
 // clients on its side. So a drop takes two steps. First the catalog marks the
-// table or the build, and each shard that hears of it logs a fence: from that
-// entry on it refuses. Only when every shard has reported its fence does the
+// table or the build, and each shard that hears of it logs a seal: from that
+// entry on it refuses. Only when every shard has reported its seal does the
 // object leave the catalog. That is the instant at which the drop takes effect:
 // until then the name is taken, nobody is told "not found", and the drop is not
-// acknowledged. No timeout can replace a fence, since nothing bounds how long a
+// acknowledged. No timeout can replace a seal, since nothing bounds how long a
 // shard may serve without the catalog.
 
-// unfenced returns the shards among some ranges that may still serve what they
-// were told to give up. Whether a report shows the fence is for logged to say.
-func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*wire.Report) bool) (shards []api.ShardID) {
+// unsealed returns the shards among some ranges that may still serve what they
+// were told to give up. Whether a report shows the seal is for logged to say.
+func (c census) unsealed(view *topology.View, ranges []*api.Range, logged func(*wire.Report) bool) (shards []api.ShardID) {
 	for _, r := range ranges {
 		s := view.Shard(r.Shard)
 		if _, report := c.leader(s); !logged(report) && !topology.Abandoned(s) {
@@ -34,13 +34,13 @@ func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*
 // definition, and so may keep a build that it no longer has, or take writes
 // though it is being dropped.
 func (c census) behind(view *topology.View, t *api.Table) []api.ShardID {
-	return c.unfenced(view, topology.MayServe(t), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= t.Version })
+	return c.unsealed(view, topology.MayServe(t), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= t.Version })
 }
 
 // unretired returns the shards of some builds that may still answer queries.
 func (c census) unretired(view *topology.View, builds ...*api.Index) (shards []api.ShardID) {
 	for _, x := range builds {
-		shards = append(shards, c.unfenced(view, x.Ranges, func(r *wire.Report) bool { return r.GetIndex().GetRetired() })...)
+		shards = append(shards, c.unsealed(view, x.Ranges, func(r *wire.Report) bool { return r.GetIndex().GetRetired() })...)
 	}
 	return shards
 }
@@ -60,7 +60,7 @@ func (c census) buildDropAwaits(view *topology.View, t *api.Table, x *api.Index)
 }
 
 // hasNoCopy reports whether an operator has given up every node that votes in a base shard. Its members stay listed, in case a
-// disk turns up, but by that give-up it serves nobody. If one does turn up, the build's own shards are fenced, and grant it no claim.
+// disk turns up, but by that give-up it serves nobody. If one does turn up, the build's own shards are sealed, and grant it no claim.
 func hasNoCopy(view *topology.View, s *api.Shard) bool {
 	lost := &wire.Lost{}
 	for _, m := range s.Members {
@@ -180,7 +180,7 @@ func (l *leader) unfinishedDrop(subject *wire.AlterOutcome) *api.Error {
 	return nil
 }
 
-// tendDroppedTable ends a drop once all of the table's shards are fenced. The table then goes, unless backups have yet
+// tendDroppedTable ends a drop once all of the table's shards are sealed. The table then goes, unless backups have yet
 // to read it. In that case it loses its name and its indexes now, and the rest when their holds have ended.
 func (l *leader) tendDroppedTable(e *edit, t *api.Table) {
 	if !topology.Dropped(t) {

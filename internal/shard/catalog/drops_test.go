@@ -21,7 +21,7 @@ func (w *world) pending(req *wire.CatalogRequest, reason string) {
 	}
 }
 
-// holdIndex keeps one index shard from logging its fence, and names it.
+// holdIndex keeps one index shard from logging its seal, and names it.
 func (w *world) holdIndex(id api.ShardID) string {
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if s.Id == id {
@@ -38,7 +38,7 @@ func worldWithIndex(t *testing.T, unique bool) *world {
 	return w
 }
 
-func TestATableKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
+func TestATableKeepsItsNameUntilEveryShardIsSealed(t *testing.T) {
 	for name, hold := range map[string]func(*world) string{
 		"a base shard":   func(w *world) string { w.holdBase(); return "shard 2 " },
 		"an index shard": func(w *world) string { return w.holdIndex(w.orders().Indexes[0].Ranges[3].Shard) },
@@ -81,7 +81,7 @@ func TestAChangeOfExpiryIsAnsweredOnlyOnceEveryShardHasIt(t *testing.T) {
 	w.do(end)
 }
 
-func TestAnIndexKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
+func TestAnIndexKeepsItsNameUntilEveryShardIsSealed(t *testing.T) {
 	w := worldWithIndex(t, true)
 	drop, create := w.dropIndex(), w.createIndex(false)
 	allWait := func(states, awaited string) {

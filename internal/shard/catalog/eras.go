@@ -13,7 +13,7 @@ import (
 
 // The log may have lost changes that some node or client has acted on: an operator has given replicas up, or two have
 // rebooted together, which is also how a restore from backups looks. The catalog then begins an era, before it confirms
-// anything. A copy from the lost branch is no part of that history (topology.History), so its node is fenced.
+// anything. A copy from the lost branch is no part of that history (topology.History), so its node is sealed.
 //
 // The leader logs each new crash vector at once. So reboots that come one at a time begin no era.
 
@@ -53,7 +53,7 @@ func (l *leader) tendEra() {
 }
 
 // outrunLostVersions begins an era beyond a version that only a lost branch can have given out. That branch may have had eras of its own, and so have got
-// further than this one has jumped. The shard would heed no plan or definition meanwhile, and would seem to have logged every fence.
+// further than this one has jumped. The shard would heed no plan or definition meanwhile, and would seem to have logged every seal.
 func (l *leader) outrunLostVersions(reports []*wire.Report) {
 	for _, r := range reports {
 		if lost := max(r.FollowedVersion, r.GetBase().GetTableVersion()); lost > l.ahead.Version {
@@ -103,7 +103,7 @@ func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 
 func jump(random *rand.Rand) uint32 { return skipped + random.Uint32N(skipped) }
 
-// announceHistory seeks out nodes that were given up in error, or set back. They may have gone on with
+// announceHistory seeks out nodes that were given up in error, or rolled back. They may have gone on with
 // a catalog of their own, and then would never call this one. Their agents decide what becomes of them.
 func (l *leader) announceHistory() {
 	view := l.machine.view

@@ -10,7 +10,7 @@ import (
 // one may have taken writes since. A dead machine would so stop the cluster at each power cut, though it was given up.
 //
 // So the catalog retires a store that is given up, away and empty: it drains it for good. The store takes no replica
-// again, even if it returns. No wait for it can then save a write, whichever disks are set back (model/dark.pml).
+// again, even if it returns. No wait for it can then save a write, whichever disks are rolled back (model/dark.pml).
 
 // isRetired reports whether a store is both given up and drained. It stays so.
 func isRetired(view *topology.View, n *api.Node) bool {

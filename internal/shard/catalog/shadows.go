@@ -15,7 +15,7 @@ import (
 //	shadow:  SAMPLING ─▶ BUILDING ─▶ READY ─▶ warm ─┬▶ has the name
 //	old:     READY ─────────────────────────────────┴▶ RETIRING ─▶ DROPPING ─▶ gone
 //
-// Either build keeps every promise alone, from when it is warm until its shards have logged their fences. So it does
+// Either build keeps every promise alone, from when it is warm until its shards have logged their seals. So it does
 // not matter which a client asks, nor when it hears of the switch. Tokens name base shards, and cursors name entries.
 //
 // A shadow is only ever a way to other shards, or to another text rule (textrule.go). So whatever goes wrong, with it or with the old build, cancels it.

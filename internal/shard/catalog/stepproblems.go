@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
-// afterUnevenRestore is the way out for a table whose shards were set back to both sides of a split or a merge.
+// afterUnevenRestore is the way out for a table whose shards were rolled back to both sides of a split or a merge.
 const afterUnevenRestore = "It refuses requests. Bring back the later disks. If there are none, " +
 	"get the records with `ledgerline extract` or from a backup, and drop the table."
 
@@ -53,11 +53,11 @@ func (c census) strandedShards(view *topology.View, t *api.Table) (all []string)
 	for i, r := range c.reports(view, t.Ranges) {
 		switch id := t.Ranges[i].Shard; {
 		case r != nil && view.Shard(id).GetChild() && !hasDefinition(r) && topology.ChildIn(t, id) == nil:
-			all = append(all, fmt.Sprintf("Shard %d of table %s has been set back to before it had all its records, "+
+			all = append(all, fmt.Sprintf("Shard %d of table %s has been rolled back to before it had all its records, "+
 				"and the shards that it was made from are gone. %s", id, t.Name, afterUnevenRestore))
-		case isFenced(r) && topology.ParentIn(t, id) == nil:
+		case isSealed(r) && topology.ParentIn(t, id) == nil:
 			all = append(all, fmt.Sprintf("Shard %d of table %s has been split or merged, "+
-				"and the catalog has been set back to before that. %s", id, t.Name, afterUnevenRestore))
+				"and the catalog has been rolled back to before that. %s", id, t.Name, afterUnevenRestore))
 		}
 	}
 	return all

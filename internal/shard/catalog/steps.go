@@ -15,7 +15,7 @@ import (
 //	listed ─▶ cut over ─▶ its parents are inherited ─▶ gone, with its parents
 //	   └─ the children cannot keep up, have no room, or are lost ─▶ gone, with its children
 //
-// The catalog only says when. Which shard serves a record is decided by the parents' own logs (base/fence.go), so an
+// The catalog only says when. Which shard serves a record is decided by the parents' own logs (base/seal.go), so an
 // old copy of the catalog can only cause a refusal. A catalog that has lost its latest changes may not know that it
 // has cut over. So it never takes children away until a parent has shown that they cannot have served since.
 
@@ -47,7 +47,7 @@ const (
 // judgeStep must be called for every step in every tick.
 func (l *leader) judgeStep(t *api.Table, step *api.ReshardStep) verdict {
 	parents, children := l.roll.heard.reports(l.ahead, step.Parents), l.roll.heard.reports(l.ahead, step.Children)
-	lost, someFenced := anyAbandoned(l.ahead, step.Children), slices.ContainsFunc(parents, isFenced)
+	lost, someSealed := anyAbandoned(l.ahead, step.Children), slices.ContainsFunc(parents, isSealed)
 	switch {
 	case step.Cutover != 0:
 		if l.childrenAreWhole(step, children) && len(l.roll.heard.cutoverAwaits(l.ahead, t, step)) == 0 {
@@ -56,14 +56,14 @@ func (l *leader) judgeStep(t *api.Table, step *api.ReshardStep) verdict {
 		return linger
 
 	// In these three cases the catalog has lost a cutover.
-	case every(parents, isFenced):
+	case every(parents, isSealed):
 		return cutOver
-	case slices.ContainsFunc(children, hasDefinition), someFenced && lost:
-		// A parent that has lost its fence too may have taken writes since, which a filled child would never pull.
+	case slices.ContainsFunc(children, hasDefinition), someSealed && lost:
+		// A parent that has lost its seal too may have taken writes since, which a filled child would never pull.
 		if slices.ContainsFunc(parents, l.isOpen) && l.canPlace(api.Shard_BASE, t.WantedReplicas()) {
 			return replaceChildren
 		}
-	case someFenced:
+	case someSealed:
 		if !slices.Contains(children, nil) {
 			return cutOver
 		}
@@ -78,11 +78,11 @@ func (l *leader) judgeStep(t *api.Table, step *api.ReshardStep) verdict {
 	return keepCopying
 }
 
-// isOpen reports whether a parent has no fence, and has logged a definition of the
-// catalog's present era. No cutover that the catalog has lost can fence it any more.
+// isOpen reports whether a parent has no seal, and has logged a definition of the
+// catalog's present era. No cutover that the catalog has lost can seal it any more.
 func (l *leader) isOpen(parent *wire.Report) bool {
 	eras := l.ahead.History().Eras
-	return hasDefinition(parent) && !isFenced(parent) &&
+	return hasDefinition(parent) && !isSealed(parent) &&
 		(len(eras) == 0 || parent.Base.TableVersion >= eras[len(eras)-1].First)
 }
 
@@ -186,7 +186,7 @@ func removeStep(t *api.Table, step *api.ReshardStep) {
 	t.Steps = slices.DeleteFunc(t.Steps, func(other *api.ReshardStep) bool { return other.Last == step.Last })
 }
 
-func isFenced(r *wire.Report) bool { return r.GetBase().GetFenced() }
+func isSealed(r *wire.Report) bool { return r.GetBase().GetSealed() }
 
 func outranChildren(r *wire.Report) bool { return r.GetBase().GetDirtyLogFull() }
 
@@ -277,7 +277,7 @@ func (c census) cutoverAwaits(view *topology.View, t *api.Table, step *api.Resha
 	isParent := func(shard api.ShardID) bool { return topology.Has(step.Parents, shard) }
 	for _, x := range t.Indexes {
 		if active(x) || x.State == api.Index_RETIRING {
-			shards = append(shards, c.unfenced(view, x.Ranges, func(r *wire.Report) bool {
+			shards = append(shards, c.unsealed(view, x.Ranges, func(r *wire.Report) bool {
 				return r.GetIndex().GetLost() || r.GetIndex().GetTableVersion() >= step.Cutover && !slices.ContainsFunc(r.Index.FormerSources, isParent)
 			})...)
 		}

@@ -13,7 +13,7 @@ import (
 type merging struct {
 	*world
 	first, second, child api.ShardID
-	fenced, filled       map[api.ShardID]bool
+	sealed, filled       map[api.ShardID]bool
 	// logged, unless 0, is the version of the table that the parents have logged.
 	logged   uint64
 	caughtUp bool
@@ -21,7 +21,7 @@ type merging struct {
 }
 
 func beginMerging(t *testing.T, nodes int) *merging {
-	m := &merging{world: newWorld(t, nodes), fenced: map[api.ShardID]bool{}, filled: map[api.ShardID]bool{}}
+	m := &merging{world: newWorld(t, nodes), sealed: map[api.ShardID]bool{}, filled: map[api.ShardID]bool{}}
 	m.do(m.createTable("orders", 2))
 	m.tamper = func(s *api.Shard, r *wire.Report) {
 		switch {
@@ -29,7 +29,7 @@ func beginMerging(t *testing.T, nodes int) *merging {
 		case s.Child && !m.filled[s.Id]:
 			r.Base = &wire.BaseReport{CaughtUp: m.caughtUp}
 		case !s.Child:
-			r.Base.Fenced, r.Base.DirtyLogFull = m.fenced[s.Id], m.outrun
+			r.Base.Sealed, r.Base.DirtyLogFull = m.sealed[s.Id], m.outrun
 			if m.logged != 0 {
 				r.Base.TableVersion = m.logged
 			}
@@ -66,11 +66,11 @@ func (m *merging) giveUpWhole(id api.ShardID) (risk *api.Risk) {
 
 func TestACatalogThatHasLostACutoverMakesItAgain(t *testing.T) {
 	m := beginMerging(t, 3)
-	m.fenced[m.first], m.fenced[m.second] = true, true
+	m.sealed[m.first], m.sealed[m.second] = true, true
 	m.until("the cutover", func() bool { return topology.Has(m.orders().Ranges, m.child) })
 }
 
-// One parent has lost its fence, and may have taken writes since.
+// One parent has lost its seal, and may have taken writes since.
 func TestAFilledChildIsReplacedIfItsParentServes(t *testing.T) {
 	m := beginMerging(t, 3)
 	m.filled[m.child] = true
@@ -81,7 +81,7 @@ func TestAFilledChildIsReplacedIfItsParentServes(t *testing.T) {
 	m.cutsOver()
 }
 
-func TestAStepIsCancelledOnlyOnceNoLostCutoverCanFenceItsParents(t *testing.T) {
+func TestAStepIsCancelledOnlyOnceNoLostCutoverCanSealItsParents(t *testing.T) {
 	m := beginMerging(t, 3)
 	m.logged = m.orders().Version
 	l := m.leader.(*leader)
@@ -119,16 +119,16 @@ func TestAStepThatFillsADiskIsCancelledAndWaitsForRoom(t *testing.T) {
 	m.cutsOver()
 }
 
-func TestStatusNamesAShardThatWasSetBackIntoAStepThatIsOver(t *testing.T) {
+func TestStatusNamesAShardThatWasRolledBackIntoAStepThatIsOver(t *testing.T) {
 	w := newWorld(t, 3)
 	w.do(w.createTable("orders", 1))
 	w.tamper = func(_ *api.Shard, r *wire.Report) {
 		if r.Base != nil {
-			r.Base.Fenced = true
+			r.Base.Sealed = true
 		}
 	}
 	w.run(3 * time.Second)
-	w.hasProblem("the catalog has been set back to before that")
+	w.hasProblem("the catalog has been rolled back to before that")
 }
 
 // The replica on the full disk is sent nothing, and the parents may be what fills that disk.

@@ -18,7 +18,7 @@ func codeOf(err error) api.Error_Code {
 	return e.GetCode()
 }
 
-// A reader keeps a copy of the table, a few records a page, beside writes, elections, reshardings and set-backs.
+// A reader keeps a copy of the table, a few records a page, beside writes, elections, reshardings and rollbacks.
 func TestACursorGoesOnExactlyOrIsRefusedForAReason(t *testing.T) {
 	forSeeds(t, 100, func(s *scenario, rng *rand.Rand) {
 		const ids = 30
@@ -28,11 +28,11 @@ func TestACursorGoesOnExactlyOrIsRefusedForAReason(t *testing.T) {
 			s.put(fmt.Sprint(id), `"n":0`).succeeds()
 		}
 		req := &api.ChangesRequest{Table: s.table.Name, Start: api.ChangesRequest_SNAPSHOT, Limit: 6}
-		copied, setBack, refused := map[string]string{}, false, false
+		copied, rolledBack, refused := map[string]string{}, false, false
 		read := func() (more bool) {
 			page, err := pages{s}.Changes(s.t.Context(), req)
 			if refused = err != nil; refused {
-				s.expect(setBack && codeOf(err) == api.Error_CURSOR_EXPIRED, "got %v", err)
+				s.expect(rolledBack && codeOf(err) == api.Error_CURSOR_EXPIRED, "got %v", err)
 				return false
 			}
 			for _, c := range page.Changes {
@@ -61,7 +61,7 @@ func TestACursorGoesOnExactlyOrIsRefusedForAReason(t *testing.T) {
 				write(id)
 				read()
 				restore()
-				setBack = true
+				rolledBack = true
 			default:
 				write(id)
 			}

@@ -8,8 +8,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// halfFenced has an index hear the fence of Ann's shard and of no other parent of a merge. A restore then undoes the cutover.
-func halfFenced(s *scenario) {
+// halfSealed has an index hear the seal of Ann's shard and of no other parent of a merge. A restore then undoes the cutover.
+func halfSealed(s *scenario) {
 	ranges, r := s.table.Ranges, s.mergeAll().catchesUp()
 	deaf, restore := []string{"bob", "cat"}, s.home("ann").BackUp()
 	for _, id := range deaf {
@@ -26,10 +26,10 @@ func halfFenced(s *scenario) {
 	restore()
 }
 
-func TestAnIndexFollowsAParentThatHasLostItsFence(t *testing.T) {
+func TestAnIndexFollowsAParentThatHasLostItsSeal(t *testing.T) {
 	s := begin(t)
 	orders, emails := s.ready(openOrders()), s.ready(unique("email"))
-	halfFenced(s)
+	halfSealed(s)
 	s.Run(3 * time.Second)
 	token := s.put("ann", `"email":"a@x","merchant":1,"open":true,"at":1`).token()
 	orders.list(token).shows("ann")

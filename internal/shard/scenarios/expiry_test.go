@@ -121,7 +121,7 @@ func TestAnExpiryThatWaitsBehindAWriteEndsWithItsField(t *testing.T) {
 	s.get("ann").succeeds()
 }
 
-func TestExpiryGoesOnInTheChildrenAndAFencedParentDeletesNothing(t *testing.T) {
+func TestExpiryGoesOnInTheChildrenAndASealedParentDeletesNothing(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))
 	s.expireBy("until")
@@ -132,11 +132,11 @@ func TestExpiryGoesOnInTheChildrenAndAFencedParentDeletesNothing(t *testing.T) {
 	parent, r := s.home(ids[0]), s.split(ids[2]).catchesUp()
 	s.runTo(start + 3) // The first expires at the parent, after it was copied.
 
-	// The next two fall due behind the fence, before the children have heard of it.
+	// The next two fall due behind the seal, before the children have heard of it.
 	pulls := s.Hold(answered(pull))
 	r.cutsOver()
 	s.runTo(start + 6)
-	s.expect(parent.Report().Base.Fenced && parent.Report().Base.Rows == 3, "the parent is not as it was at its fence: %v", parent.Report().Base)
+	s.expect(parent.Report().Base.Sealed && parent.Report().Base.Rows == 3, "the parent is not as it was at its seal: %v", parent.Report().Base)
 	pulls.Release()
 	r.ends()
 	s.runTo(start + 11)

@@ -171,8 +171,8 @@ func TestARestoreAcrossASplitRefusesTheTokenOfALostWrite(t *testing.T) {
 	x.list(lost).gets(api.Error_INVALID)
 }
 
-// This is why a parent whose fence waits for a transaction takes no writes meanwhile. Its children may be serving.
-func TestARestoredParentTakesNoWriteWhileItsFenceWaitsForATransaction(t *testing.T) {
+// This is why a parent whose seal waits for a transaction takes no writes meanwhile. Its children may be serving.
+func TestARestoredParentTakesNoWriteWhileItsSealWaitsForATransaction(t *testing.T) {
 	s := begin(t)
 	parent, other := s.home("bob"), s.neighbours("bob", 2)[1]
 	r := s.split("bob").catchesUp()
@@ -226,7 +226,7 @@ func TestASplitEndsHoweverSlowItsChildrenAre(t *testing.T) {
 	xfail.Known(t, "a split whose child is far slower than its parent never ends", behind)
 }
 
-func TestAParentTakesOtherWritesWhileItsFenceWaitsForATransaction(t *testing.T) {
+func TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction(t *testing.T) {
 	s := begin(t)
 	other := s.neighbours("bob", 2)[1]
 	r := s.split("bob").catchesUp()

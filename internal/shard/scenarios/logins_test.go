@@ -111,7 +111,7 @@ func TestOnlyAConfirmedLeaderMissesInAnIndexThatCarriesRecords(t *testing.T) {
 	emails.lookUp("b@x").gets(api.Error_NOT_LEADER)
 }
 
-// The catalog goes on once the shard's leader has logged its fence, so only another replica can have missed the drop.
+// The catalog goes on once the shard's leader has logged its seal, so only another replica can have missed the drop.
 func TestAReplicaThatNeverHearsOfTheDropAnswersFromNoEntry(t *testing.T) {
 	for name, depose := range map[string]func(build){
 		"a follower":       func(x build) { x.shard().Crash() },
@@ -133,14 +133,14 @@ func TestAReplicaThatNeverHearsOfTheDropAnswersFromNoEntry(t *testing.T) {
 }
 
 // Its source's lease has not run out.
-func TestALeaderThatHasLoggedItsFenceAnswersFromNoEntry(t *testing.T) {
+func TestALeaderThatHasLoggedItsSealAnswersFromNoEntry(t *testing.T) {
 	s, emails := annSignedUp(t)
 	emails.becomes(api.Index_RETIRING)
 	s.Run(2 * tick)
 	emails.lookUp("a@x").gets(api.Error_SHARD_GONE)
 }
 
-// A rebuild, unlike a drop, does not wait for the old build's fences.
+// A rebuild, unlike a drop, does not wait for the old build's seals.
 func TestAReplacedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
 	s, emails := annSignedUp(t)
 	emails.shard().View = s.View() // It never hears of the rebuild.

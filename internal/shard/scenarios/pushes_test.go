@@ -56,11 +56,11 @@ func TestTheChangesOfABusyPairShareTheirPushes(t *testing.T) {
 	s.expect(*pushes == 100, "after a query with a token, 100 changes took %d pushes", *pushes)
 }
 
-func TestAParentsFenceDoesNotOvertakeItsGatheredChanges(t *testing.T) {
+func TestAParentsSealDoesNotOvertakeItsGatheredChanges(t *testing.T) {
 	s := begin(t)
 	orders, r := s.ready(openOrders()), s.split("ann").catchesUp()
 	s.openSteadily(s.neighbours("ann", 200))
-	// The last write and the fence are applied together, with no tick between them.
+	// The last write and the seal are applied together, with no tick between them.
 	held := s.Hold(commits(s.home("ann")))
 	last := s.open("ann", 2)
 	held.Await()

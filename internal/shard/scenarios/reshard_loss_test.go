@@ -37,7 +37,7 @@ func (r step) isForgotten() {
 }
 
 // The index has cut over before the power cut, and the children get their last rows after it.
-func TestAPowerCutBehindTheFenceCostsNoIndex(t *testing.T) {
+func TestAPowerCutBehindTheSealCostsNoIndex(t *testing.T) {
 	s := begin(t)
 	x, parent := s.ready(openOrders()), s.home("ann")
 	s.open("ann", 1).succeeds()
@@ -52,18 +52,18 @@ func TestAPowerCutBehindTheFenceCostsNoIndex(t *testing.T) {
 	x.expectLost(false)
 }
 
-// The backup ends in a fence that the next leader abandoned. That leader's write is lost when the restore makes the
-// fence good, and the parent can then begin no era.
-func TestAChildBeginsTheEraThatFellDueBehindItsParentsFence(t *testing.T) {
+// The backup ends in a seal that the next leader abandoned. That leader's write is lost when the restore makes the
+// seal good, and the parent can then begin no era.
+func TestAChildBeginsTheEraThatFellDueBehindItsParentsSeal(t *testing.T) {
 	s := begin(t)
 	parent := s.home("ann")
 	s.put("ann", `"n":1`).succeeds()
 	r := s.split("ann").catchesUp()
-	pulls, fences, before := s.Hold(sent(pull)), s.Hold(definitions(parent)), s.View()
+	pulls, seals, before := s.Hold(sent(pull)), s.Hold(definitions(parent)), s.View()
 	s.Run(time.Second)
 	r.cutsOver()
-	restore := parent.BackUpWith(fences.Await())
-	fences.Steal()
+	restore := parent.BackUpWith(seals.Await())
+	seals.Steal()
 	parent.View = before
 	parent.FailOver()
 	lost := s.submit(parent, writeOf(putOf("ann", `"n":2`))).version()
@@ -160,8 +160,8 @@ func TestAChildWithholdsWhatItsParentHadYetToReconcile(t *testing.T) {
 	})
 }
 
-// The parent may not yet log its fence again, since the same definition ends a build whose lease may still run.
-func TestAParentThatHasLostItsFenceAnswersNoClient(t *testing.T) {
+// The parent may not yet log its seal again, since the same definition ends a build whose lease may still run.
+func TestAParentThatHasLostItsSealAnswersNoClient(t *testing.T) {
 	s := begin(t)
 	x, parent := s.ready(openOrders()), s.home("ann")
 	s.open("ann", 1).succeeds()
@@ -181,7 +181,7 @@ func TestAChildAnswersNoClientWhileTheCatalogHasLostItsCutover(t *testing.T) {
 	version, child := s.put("ann", `"n":1`).version(), s.home("ann")
 	r.isForgotten()
 	s.submit(child, writeOf(putOf("ann", `"n":2`))).gets(api.Error_SHARD_GONE)
-	s.expect(!child.Report().Base.Fenced, "the child takes itself for a parent")
+	s.expect(!child.Report().Base.Sealed, "the child takes itself for a parent")
 	r.cutsOver().Run(time.Second)
 	s.expect(s.get("ann").succeeds().reply.GetGet().Version == version, "the child's write is lost")
 	s.expect(s.put("ann", `"n":2`).version() > version+1<<32, "no era follows the second cutover")
@@ -203,7 +203,7 @@ func TestAChildGrantsNoLeaseWhileItsParentMayServe(t *testing.T) {
 	s.expect(page.code() != 0 || len(page.ids()) == 0, "a page has the closed order")
 }
 
-func TestAFenceOutlastsACatalogThatHasLostTheWholeStep(t *testing.T) {
+func TestASealOutlastsACatalogThatHasLostTheWholeStep(t *testing.T) {
 	s := begin(t)
 	r := s.split("ann").catchesUp().cutsOver()
 	lost := s.put("ann", `"n":1`).version()
@@ -216,7 +216,7 @@ func TestAFenceOutlastsACatalogThatHasLostTheWholeStep(t *testing.T) {
 	s.expect(s.put("ann", `"n":2`).version() > lost, "new children give out the versions of the lost ones")
 }
 
-func TestAFencedParentAnswersNothingAtAStandstill(t *testing.T) {
+func TestASealedParentAnswersNothingAtAStandstill(t *testing.T) {
 	bothWays(t, func(s *scenario, logged bool) {
 		parent := s.home("ann")
 		s.put("ann", `"n":1`).succeeds()

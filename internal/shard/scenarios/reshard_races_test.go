@@ -23,7 +23,7 @@ func (s *scenario) splitBehindWrites(count int) (_ step, pullAgain func()) {
 	return r, pulls.Release
 }
 
-func TestAChildServesOnlyOnceItHasAllThatItsFencedParentHas(t *testing.T) {
+func TestAChildServesOnlyOnceItHasAllThatItsSealedParentHas(t *testing.T) {
 	s := begin(t, func(s *scenario) { s.baseOptions.PullRows = 2 })
 	r, pullAgain := s.splitBehindWrites(30)
 	r.cutsOver()

@@ -122,7 +122,7 @@ func TestARetryAtAChildGetsItsParentsAnswer(t *testing.T) {
 	s.expect(again.Version == first.Version && slices.Equal(again.Record, first.Record), "the retry got %v, and the first try %v", again, first)
 }
 
-func TestAWriteThatTheFenceOvertakesIsRefusedAndFreesItsValue(t *testing.T) {
+func TestAWriteThatTheSealOvertakesIsRefusedAndFreesItsValue(t *testing.T) {
 	s := begin(t)
 	x := s.ready(unique("email"))
 	parent, r := s.home("ann"), s.split("ann").catchesUp()
@@ -130,7 +130,7 @@ func TestAWriteThatTheFenceOvertakesIsRefusedAndFreesItsValue(t *testing.T) {
 	late := s.signUp("ann", "a@x")
 	granted.Await()
 	r.cutsOver()
-	s.RunUntil(func() bool { return parent.Report().Base.Fenced })
+	s.RunUntil(func() bool { return parent.Report().Base.Sealed })
 	granted.Release()
 	late.gets(api.Error_SHARD_GONE)
 	s.signUp("bob", "a@x").succeeds()
@@ -174,7 +174,7 @@ func TestAChildWaitsOutItsParentsLease(t *testing.T) {
 	x.list().shows()
 }
 
-func TestAChildBeginsAgainIfItsParentIsSetBack(t *testing.T) {
+func TestAChildBeginsAgainIfItsParentIsRolledBack(t *testing.T) {
 	s := begin(t)
 	s.put("ann", `"n":1`).succeeds()
 	parent, r := s.home("ann"), s.split("ann").catchesUp()
@@ -211,7 +211,7 @@ func TestAMergeThatWaitsForOneParentAnswersReadsOfTheOthers(t *testing.T) {
 	s.expect(write.version() == s.get("bob").succeeds().reply.GetGet().Version, "a get misses the child's first write")
 }
 
-func TestAParentStaysFencedIfTheCatalogLosesItsCutover(t *testing.T) {
+func TestAParentStaysSealedIfTheCatalogLosesItsCutover(t *testing.T) {
 	s := begin(t)
 	s.put("ann", `"n":1`).succeeds()
 	parent, ranges := s.home("ann"), s.table.Ranges
@@ -221,10 +221,10 @@ func TestAParentStaysFencedIfTheCatalogLosesItsCutover(t *testing.T) {
 	s.Publish(s.table)
 	s.Run(time.Second)
 	s.get("ann").gets(api.Error_SHARD_GONE)
-	s.expect(parent.Report().Base.Fenced, "the catalog does not hear of the fence")
+	s.expect(parent.Report().Base.Sealed, "the catalog does not hear of the seal")
 }
 
-func TestAUniqueIndexThatIsSetBackAcrossACutoverWaitsForTheChildrensClaims(t *testing.T) {
+func TestAUniqueIndexThatIsRolledBackAcrossACutoverWaitsForTheChildrensClaims(t *testing.T) {
 	s := begin(t)
 	x := s.ready(unique("email"))
 	restore := x.shard().BackUp()

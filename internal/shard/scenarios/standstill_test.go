@@ -79,9 +79,9 @@ func TestALoginAtAStandstillHasItsTokensJudgedByTheirShards(t *testing.T) {
 	login(s.forged("bob"), kept[1]).gets(api.Error_INVALID)
 }
 
-func TestAnIndexAtAStandstillAnswersNothingBesideAnUndecidedFenceOrEra(t *testing.T) {
+func TestAnIndexAtAStandstillAnswersNothingBesideAnUndecidedSealOrEra(t *testing.T) {
 	for name, happen := range map[string]func(*scenario, build){
-		"fence": func(s *scenario, x build) {
+		"seal": func(s *scenario, x build) {
 			view := s.View()
 			x.becomes(api.Index_DROPPING)
 			s.Run(time.Second)

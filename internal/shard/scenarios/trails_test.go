@@ -88,7 +88,7 @@ func TestALostTransactionIsNamedAfterSplitsAndMerges(t *testing.T) {
 	}
 }
 
-func TestASplitMakesNoRoundBehindItsFenceForATrail(t *testing.T) {
+func TestASplitMakesNoRoundBehindItsSealForATrail(t *testing.T) {
 	s := begin(t)
 	parent, long := s.home("ann"), strings.Repeat("x", 900)
 	var writes []*api.WriteRequest

@@ -6,7 +6,7 @@
 //	view            the node's copy of the catalog
 //	*.copy          of each of those two, from which Open and LoadView repair the other
 //	log/  data/     the Raft log and the storage engine, each with a label that names the store
-//	log/birthmark   shows whether the directory is a copy (package birthmark)
+//	log/birthmark   shows whether the directory is a copy (package fingerprint)
 //	log.end         how far the Raft log has got
 //	data.new/       what a salvage that is under way has taken out of data/
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again

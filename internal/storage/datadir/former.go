@@ -8,12 +8,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
 // A directory whose volume is not mounted looks like a new one. So the machine notes, outside it, which cluster each
 // path last belonged to. A note's name is the hash of the path, and then the cluster.
-const clusterNotes = birthmark.MachineNotes("clusters")
+const clusterNotes = fingerprint.MachineNotes("clusters")
 
 func (f *Dir) notePrefix() string { return fmt.Sprintf("%016x-", xxhash.Sum64String(f.Absolute())) }
 

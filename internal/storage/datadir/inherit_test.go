@@ -31,7 +31,7 @@ func TestADisownedStoreIsACopyUntilItIsAdopted(t *testing.T) {
 	dir := t.TempDir()
 	f, err := Open(dir, "a")
 	must(t, err)
-	_, err = f.OpenBirthmark()
+	_, err = f.OpenFingerprint()
 	must(t, err)
 	if _, err := Disown(dir); err == nil {
 		t.Fatal("the store of a running node was disowned")

@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // The log and the data may be volumes of their own, and be mounted or restored in the wrong place.
 // Another node's log would have this one act as that node's replicas, and another cluster's data
 // would pass for this one's. So each holds a label: an empty file that is named after the store.
-const labelPrefix = birthmark.LabelPrefix
+const labelPrefix = fingerprint.LabelPrefix
 
 func (f *Dir) label() string { return fmt.Sprintf("%s%016x", labelPrefix, f.Store) }
 

@@ -6,12 +6,12 @@ import (
 	"os"
 	"path"
 
-	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
 // singles are patterns of which a store has one file each, under a name that changes as it goes on. The engine's marker
 // changes at each start, and the log's note with each of its segments. Two exist together only for an instant.
-var singles = []string{path.Join(dataDir, "marker.manifest.*"), path.Join(logDir, birthmark.SegmentNotePrefix+"*")}
+var singles = []string{path.Join(dataDir, "marker.manifest.*"), path.Join(logDir, fingerprint.SegmentNotePrefix+"*")}
 
 // refuseMixture fails if a backup was put over the store's later files, and left some of them. Its log and its data
 // are then of different times, so each replica would wait to be mended by another.

@@ -81,7 +81,7 @@ type Snapshot interface {
 type Filler interface {
 	// Add takes keys in rising order, from one Flush to the next. An empty value deletes its key.
 	// Until Flush, any first part of them may be in the space.
-	// An engine that damage has set back may also have only a first part of all that was ever added.
+	// An engine that damage has rolled back may also have only a first part of all that was ever added.
 	Add(key, value []byte)
 	// Flush returns once all that was added is in the space, and durable.
 	Flush()

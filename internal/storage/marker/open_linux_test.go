@@ -241,7 +241,7 @@ func TestAMarkerOutlastsAChownButNotAWriteInPlace(t *testing.T) {
 	_, err = file.Write(backup)
 	check(t, err)
 	if check(t, file.Close()); vouches(t, dir, data, 100) {
-		t.Error("a marker that was set back in place vouches for the old log")
+		t.Error("a marker that was rolled back in place vouches for the old log")
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // A record may outlast an earlier one that another of the table's shards has lost. Its reader must not go on, so a
 // sequence number ends with a digest of the timelines in which all the shards reached its time (changefeed/past.go).
 
-// pastsAt takes a cursor that has reached the times. The shards refuse that if they have been set back since.
+// pastsAt takes a cursor that has reached the times. The shards refuse that if they have been rolled back since.
 func (s Shard) pastsAt(ctx context.Context, cursor string, timesUs ...int64) (pasts []string, _ error) {
 	ask := s.requestAt(cursor)
 	ask.UntilUs, ask.PastsAtUs, ask.LongPasts = 1, timesUs, s.Past == changefeed.LongPast

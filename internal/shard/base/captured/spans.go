@@ -11,7 +11,7 @@ import (
 )
 
 // The parents of a merge have each had their own past: one has deleted more changes than another, or has had its feed
-// switched off, or has been set back. So their child keeps each one's floor and timelines with that one's hashes, and
+// switched off, or has been rolled back. So their child keeps each one's floor and timelines with that one's hashes, and
 // takes just the positions that its parents would have taken.
 
 // maxLowerFloors bounds what the state holds. The hashes of any further ones get the shard's own floor.

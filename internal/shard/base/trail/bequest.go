@@ -13,9 +13,9 @@ import (
 //
 // Each entry goes to just one child, that of its first key here. A comparison that met it twice would take it for another
 // transaction, which the other shards lack. A step waits for one whole trail at most, so one that grows faster than it is
-// copied loses entries, and never keeps the step from ending. Behind the fence writes wait for the copy, so
+// copied loses entries, and never keeps the step from ending. Behind the seal writes wait for the copy, so
 // that waits for no trail at all. The child's report says from when on it is complete.
-func (r Rows) Bequeath(space kv.Reader, pulled *wire.Pulled, bytes int, fenced bool, isChilds func(key []byte) bool) {
+func (r Rows) Bequeath(space kv.Reader, pulled *wire.Pulled, bytes int, sealed bool, isChilds func(key []byte) bool) {
 	to := pulled.To
 	page, size := r.read(space, to.TrailNext, bytes), 0
 	for _, entry := range page.Entries {
@@ -27,5 +27,5 @@ func (r Rows) Bequeath(space kv.Reader, pulled *wire.Pulled, bytes int, fenced b
 		}
 	}
 	to.TrailNext, to.TrailRead = page.Next, to.TrailRead+uint64(size)
-	pulled.More = pulled.More || !fenced && size >= bytes && to.TrailRead < keptBytes+2*trimBytes
+	pulled.More = pulled.More || !sealed && size >= bytes && to.TrailRead < keptBytes+2*trimBytes
 }

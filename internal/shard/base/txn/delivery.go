@@ -11,7 +11,7 @@ import (
 // forgetAfter is how long a decision that has been delivered waits for the next commit to take it out of the ledger.
 const forgetAfter = 20 * time.Millisecond
 
-// Idle reports whether the shard has no decision, and is not about to. Only then may it log a fence,
+// Idle reports whether the shard has no decision, and is not about to. Only then may it log a seal,
 // after which its participants could not tell its commits from aborts.
 func (h *Home) Idle() bool { return len(h.local.ledger.decisions)+h.deciding == 0 }
 

@@ -127,7 +127,7 @@ func (p *Participant) resolve(req *shard.Request, r *wire.TxnResolution, answer 
 	if r.Confirm != 0 && (b == nil || b.vote.Branch != r.Confirm) {
 		vote = gaveWay()
 	}
-	// A fence waits only for prepared branches. A get's latches outlast it, but keep nobody out of the children.
+	// A seal waits only for prepared branches. A get's latches outlast it, but keep nobody out of the children.
 	if r.Confirm != 0 && !p.store.Serves() {
 		vote = gaveWay()
 	}

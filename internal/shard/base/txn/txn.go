@@ -12,7 +12,7 @@
 //   - Whatever answers a read first asks Participant.DelaysRead, and whatever tells an index shard that it is current
 //     first asks Participant.DelaysFetch and Participant.Unsettled.
 //   - The resolved watermark that an index shard is sent goes through Ledger.Watermark.
-//   - No definition is logged unless the Participant is Quiet, and no fence unless the Home is Idle too.
+//   - No definition is logged unless the Participant is Quiet, and no seal unless the Home is Idle too.
 //
 // docs/design-transactions.md has the rules, and model/transactions.pml checks them.
 //

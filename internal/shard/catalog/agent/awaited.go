@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// A canvass waits for every node that may know better, however large the cluster is. The nodes that have answered may
+// A recovery poll waits for every node that may know better, however large the cluster is. The nodes that have answered may
 // all run on older backups than the one that is still silent. That goes for a node that is given up and empty too: it
 // may have returned since the backups, and alone have the later writes. That ends once the catalog has retired it.
 

@@ -82,7 +82,7 @@ func TestWhoTakesAnEraThatARevokedKeyHasBegun(t *testing.T) {
 }
 
 // The others had taken a change that only the log had, and lost power before their era began.
-func TestANodeThatWentOnJoinsTheNextCanvass(t *testing.T) {
+func TestANodeThatWentOnJoinsTheNextRecoveryPoll(t *testing.T) {
 	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}}}
 	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 43, Shards: []*api.Shard{catalog}})}}
 	a := New(node, Config{Node: &api.Node{Id: 1}}).(*agent)
@@ -137,7 +137,7 @@ func TestAnOldDiskGivesWayThoughItCountsAReplacedStore(t *testing.T) {
 	xfail.Known(t, "a forked disk that counts a replaced store waits for an operator", waits)
 }
 
-// It was bound by the canvass of the node that took the give-up. Deaf to its own catalog, it would soon take the era after all.
+// It was bound by the recovery poll of the node that took the give-up. Deaf to its own catalog, it would soon take the era after all.
 func TestANodeThatDisownsAnEraIsNoLongerBoundForIt(t *testing.T) {
 	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 43, Shards: []*api.Shard{catalog}})}}

@@ -77,11 +77,11 @@ func (a *agent) compare(from api.NodeID, told *wire.History) {
 	}
 	switch order {
 	case topology.Same:
-		a.hearCanvass(from, told)
+		a.hearRecoveryPoll(from, told)
 	case topology.Ahead:
 		a.tell(from, &wire.CatalogRequest{Op: &wire.CatalogRequest_News{News: view.Whole()}})
 	case topology.Behind:
-		// A member that canvasses again, by a later copy, has begun no era. This node's binding may then run out, or it would never answer.
+		// A member that polls again, by a later copy, has begun no era. This node's binding may then run out, or it would never answer.
 		if told.Asks != 0 && a.isMember(from) {
 			a.wentOn = false
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A source that is split or merged ends its last feed with its fence. Once all the parents of that step have, the
+// A source that is split or merged ends its last feed with its seal. Once all the parents of that step have, the
 // shard logs a cutover (state/cutover.go). Until then the children are strangers, whose intents and tokens wait.
 //
 // To this shard a child is like a parent's next leader. It had committed nothing when the parents last proved that the shard
@@ -71,7 +71,7 @@ func (in *Ingester) compareWithCatalog() *cutovers {
 	return c
 }
 
-// tickCutovers has the index rebuilt if a source has left the catalog before its time. One of the two must have been set back.
+// tickCutovers has the index rebuilt if a source has left the catalog before its time. One of the two must have been rolled back.
 func (in *Ingester) tickCutovers() {
 	if c := in.compareWithCatalog(); len(c.unlisted) > 0 && c.table >= in.state.Table.Version {
 		position, _ := in.state.Source(c.unlisted[0])
@@ -87,7 +87,7 @@ func (in *Ingester) unaccounted(at token.Position) bool {
 }
 
 // account calls done once a cutover has accounted for a position, or else refuses the request. A child commits only after
-// its parents' fences, and a fenced shard proves nothing. So the position is of no child if every source has proved
+// its parents' seals, and a sealed shard proves nothing. So the position is of no child if every source has proved
 // current since its query came.
 func (in *Ingester) account(req *shard.Request, at token.Position, since time.Duration, done func()) {
 	switch {
@@ -106,12 +106,12 @@ func (in *Ingester) cutOverIfReady(step *api.ReshardStep) {
 	var parents []*source
 	for _, r := range step.Parents {
 		s := in.sourceAt(r.Shard)
-		if s == nil || s.replaced || s.queued > 0 || !slices.EqualFunc(s.fence.GetChildren(), step.Children, (*api.Range).EqualVT) {
+		if s == nil || s.replaced || s.queued > 0 || !slices.EqualFunc(s.seal.GetChildren(), step.Children, (*api.Range).EqualVT) {
 			return
 		}
 		parents = append(parents, s)
 	}
-	if !in.state.ScannedAll() { // The catalog waits for every build, so one of the two has been set back.
+	if !in.state.ScannedAll() { // The catalog waits for every build, so one of the two has been rolled back.
 		in.askForRebuild(parents[0], "a shard has been split or merged before the index had its scan")
 		return
 	}
@@ -156,7 +156,7 @@ func (in *Ingester) cutOver(step *api.ReshardStep) {
 	in.cutovers.writes += writes - in.SourceWrites()
 	in.cutovers.version, in.overallOutdated = 0, true
 
-	// A parent proves nothing after its fence, so whoever waits for its present now waits for its children's.
+	// A parent proves nothing after its seal, so whoever waits for its present now waits for its children's.
 	for _, c := range catchUps {
 		c.sources += len(children) - 1
 		for _, child := range children {

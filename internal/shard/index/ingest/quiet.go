@@ -86,7 +86,7 @@ func (in *Ingester) mayBeQuiet(now freshness.Instant) bool {
 func (in *Ingester) settled(s *source) bool {
 	calling := s.fetching || s.refreshing || s.fetchingForToken || s.telling || s.awaitsNews || s.early != nil
 	waiting := s.queued+len(s.waiters)+len(s.catchUps) > 0 || in.marks.AnyFrom(s.position)
-	return s.inStep && s.fence == nil && s.told == s.proposed && !calling && !waiting
+	return s.inStep && s.seal == nil && s.told == s.proposed && !calling && !waiting
 }
 
 // quietIfSettled takes a source's answer to a refresh in full, which has been dealt with.

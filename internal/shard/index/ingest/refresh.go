@@ -148,7 +148,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 		if sp.isQuiet[i] {
 			continue
 		}
-		if sp.members[i].epoch = 0; sp.direct || !s.inStep || s.fence != nil {
+		if sp.members[i].epoch = 0; sp.direct || !s.inStep || s.seal != nil {
 			in.refresh(s)
 			continue
 		}

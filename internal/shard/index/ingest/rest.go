@@ -121,5 +121,5 @@ func (in *Ingester) hasDuties() bool {
 }
 
 func (s *source) unsettled() bool {
-	return !s.inStep || s.fence != nil || s.told != s.received || len(s.waiters)+len(s.catchUps) > 0
+	return !s.inStep || s.seal != nil || s.told != s.received || len(s.waiters)+len(s.catchUps) > 0
 }

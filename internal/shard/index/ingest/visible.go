@@ -87,8 +87,8 @@ func (in *Ingester) makeVisible(b *batch) {
 	s.queued--
 	in.listener.Visible(b.feed.Mutations)
 	in.advance(s, b.feed.Through, b.fetched) // Those whom this wakes may have the batch recycled.
-	if s.fence != nil {
-		in.cutOverIfReady(s.fence)
+	if s.seal != nil {
+		in.cutOverIfReady(s.seal)
 	} else if !s.inStep {
 		in.fetchIfNeeded(s)
 	}

@@ -43,7 +43,7 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 		return // The chunk is late, and the tombstones that would tell which of its entries are stale are gone.
 	}
 	if chunk.Receipt > m.saved.Receipts[source] {
-		m.saved.Lost = true // The shard has been set back, and the scan will not repeat the chunks that it has lost.
+		m.saved.Lost = true // The shard has been rolled back, and the scan will not repeat the chunks that it has lost.
 		return
 	}
 	m.saved.Receipts[source]++

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// When base shards split or merge, no entry changes. The shard takes all the parents' changes, up to their fences, and then
+// When base shards split or merge, no entry changes. The shard takes all the parents' changes, up to their seals, and then
 // logs a cutover, by which the children become its sources instead. So a record's changes still apply in order,
 // and attempts of different shards are never compared. A build is never being scanned at that time.
 

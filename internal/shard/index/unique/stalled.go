@@ -15,16 +15,16 @@ import (
 // A machine that dies in a power cut stalls its own shards until it is given up. If one of those is a source, the steps
 // of witness.go cannot end, and nobody at all could take a new value.
 //
-// But the running replicas of that source can testify: each lists the values that its log may have given to a record
+// But the running replicas of that source can report pending values: each lists the values that its log may have given to a record
 // since this shard's checkpoint. Once they all have, and the shard has caught up with the other sources, it serves every
-// value that no testimony lists. It can be wrong about one only if most of its own replicas run on block-exact
+// value that no pending-value report lists. It can be wrong about one only if most of its own replicas run on block-exact
 // snapshots, and no disk that is in reach knows better. It stays unconfirmed otherwise, and still trusts no entry.
-// model/testimony.pml checks this.
+// model/pendingvalues.pml checks this.
 //
 // A source that has a leader may hold branches of transactions whose homes are stalled. It lists their values likewise.
 //
 // A source that stalls at its cutover keeps this shard from following that. Its children may have served all the same,
-// before this shard was set back. So all replicas of that step's parents and children testify, stalled or not.
+// before this shard was rolled back. So all replicas of that step's parents and children report pending values, stalled or not.
 
 // askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
 const askInterval = 500 * time.Millisecond
@@ -35,11 +35,11 @@ type inquest struct {
 	vector []*wire.Incarnation
 	ranges []*api.Range
 	askAt  time.Duration
-	// open holds the sources that are not accounted for, each with the nodes that have testified. It is nil at first.
+	// open holds the sources that are not accounted for, each with the nodes that have reported. It is nil at first.
 	open map[api.ShardID]map[api.NodeID]bool
-	// unsettled holds the values that a testimony has listed.
+	// unsettled holds the values that a pending-value report has listed.
 	unsettled map[string]bool
-	// heard has, for a replica that testifies in parts, the LSN up to which it has listed its changes.
+	// heard has, for a replica that reports pending values in parts, the LSN up to which it has listed its changes.
 	heard map[shard.Address]api.LSN
 	// steps has the cutovers that the catalog has made while the inquest was open. Their children count as sources.
 	steps []*api.ReshardStep
@@ -108,12 +108,12 @@ func (q *inquest) extendTo(step *api.ReshardStep) {
 	}
 }
 
-// ask has a replica testify to what neither the shard nor the inquest has of it yet.
+// ask has a replica report pending values to what neither the shard nor the inquest has of it yet.
 func (w *Witness) ask(q *inquest, replica shard.Address) {
 	if !sameRanges(q.ranges, w.state.Table.Ranges) { // The next tick begins another inquest.
 		return
 	}
-	question := &wire.Testify{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: q.heard[replica]}
+	question := &wire.ListPending{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: q.heard[replica]}
 	if position, isSource := w.state.Source(replica.Shard); isSource {
 		question.Checkpoint = max(question.Checkpoint, w.state.Checkpoint(position))
 	}
@@ -125,7 +125,7 @@ func (w *Witness) ask(q *inquest, replica shard.Address) {
 	if !version.Lacks(w.term.View().Format, version.Format5) {
 		question.BuildingIn = w.buildingIn()
 	}
-	w.term.Tell(replica, &wire.Request{Op: &wire.Request_Testify{Testify: question}})
+	w.term.Tell(replica, &wire.Request{Op: &wire.Request_ListPending{ListPending: question}})
 }
 
 // buildingIn returns a version of the table by which the build had not been removed, or 0. For a ready build the catalog's
@@ -148,7 +148,7 @@ func (w *Witness) openInquest(q *inquest) {
 	q.open, q.unsettled, q.heard = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}, map[shard.Address]api.LSN{}
 	for _, source := range q.ranges {
 		q.open[source.Shard] = map[api.NodeID]bool{}
-		w.awaitIntents(source.Shard, true, func(undecided *wire.Testimony) {
+		w.awaitIntents(source.Shard, true, func(undecided *wire.PendingValues) {
 			accountFor := func() { delete(q.open, source.Shard) }
 			if undecided == nil {
 				w.ingest.CatchUpWith(source.Shard, accountFor)
@@ -161,22 +161,22 @@ func (w *Witness) openInquest(q *inquest) {
 	}
 }
 
-func (q *inquest) unsettle(testimony *wire.Testimony) {
-	for _, value := range testimony.GetValues() {
+func (q *inquest) unsettle(pendingValues *wire.PendingValues) {
+	for _, value := range pendingValues.GetValues() {
 		q.unsettled[string(value)] = true
 	}
 }
 
-// Hear takes the testimony of one of a source's replicas.
-func (w *Witness) Hear(from shard.Address, testimony *wire.Testimony) {
+// Hear takes the pending-value report of one of a source's replicas.
+func (w *Witness) Hear(from shard.Address, pendingValues *wire.PendingValues) {
 	q := w.inquest
-	if q == nil || q.id != testimony.Inquest || q.open[from.Shard] == nil {
+	if q == nil || q.id != pendingValues.Inquest || q.open[from.Shard] == nil {
 		return
 	}
-	q.unsettle(testimony)
-	if testimony.MoreAfter != 0 {
-		if testimony.MoreAfter > q.heard[from] { // The answer to a repeated question leads to no further one.
-			q.heard[from] = testimony.MoreAfter
+	q.unsettle(pendingValues)
+	if pendingValues.MoreAfter != 0 {
+		if pendingValues.MoreAfter > q.heard[from] { // The answer to a repeated question leads to no further one.
+			q.heard[from] = pendingValues.MoreAfter
 			w.ask(q, from)
 		}
 		return
@@ -186,7 +186,7 @@ func (w *Witness) Hear(from shard.Address, testimony *wire.Testimony) {
 	plan := w.term.View().Shard(from.Shard)
 	silent := func(m *api.Member) bool { return !said[m.Node] }
 	for _, m := range plan.GetMembers() {
-		if silent(m) && !slices.Contains(testimony.Dark, m.Node) {
+		if silent(m) && !slices.Contains(pendingValues.Dark, m.Node) {
 			return
 		}
 	}

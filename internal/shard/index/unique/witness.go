@@ -61,12 +61,12 @@ func (w *Witness) Tick() {
 	table := w.state.Table
 	left := len(table.Ranges)
 	for _, source := range table.Ranges {
-		w.awaitIntents(source.Shard, false, func(*wire.Testimony) {
+		w.awaitIntents(source.Shard, false, func(*wire.PendingValues) {
 			if left--; left > 0 {
 				return
 			}
 			w.ingest.CatchUpWithAll(func() {
-				// The shard may have been set back to before a cutover, and so have forgotten claims of the children too.
+				// The shard may have been rolled back to before a cutover, and so have forgotten claims of the children too.
 				if w.busy = w.state.Table == table; w.busy {
 					logVector()
 				}
@@ -77,7 +77,7 @@ func (w *Witness) Tick() {
 
 // awaitIntents takes the first step with one source. If that may list the values of its undecided transactions, done
 // gets those.
-func (w *Witness) awaitIntents(source api.ShardID, mayList bool, done func(undecided *wire.Testimony)) {
+func (w *Witness) awaitIntents(source api.ShardID, mayList bool, done func(undecided *wire.PendingValues)) {
 	req := &wire.Request{Op: &wire.Request_AwaitIntents{AwaitIntents: true}}
 	if mayList && !version.Lacks(w.term.View().Format, version.Format5) {
 		req.Op = &wire.Request_AwaitOrListIntents{AwaitOrListIntents: true}
@@ -87,6 +87,6 @@ func (w *Witness) awaitIntents(source api.ShardID, mayList bool, done func(undec
 			w.term.After(awaitPause, func() { w.awaitIntents(source, mayList, done) })
 			return
 		}
-		done(reply.GetTestimony())
+		done(reply.GetPendingValues())
 	})
 }

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+)
+
+// renewInterval is how soon a snapshot of the volume stops fitting. Until then only the log's deadlines give away a restore
+// of its files. Each renewal costs three syncs.
+const renewInterval = 5 * time.Second
+
+// openFingerprint judges the directory, and renews its fingerprint before the log is made, repaired or written to.
+// An unproven one is left to judgeLog.
+func (n *node) openFingerprint() error {
+	err := n.withRoom(func() (err error) {
+		n.fingerprint, err = n.dataDir.OpenFingerprint()
+		return err
+	})
+	if err != nil || n.fingerprint.Unproven() {
+		return err
+	}
+	n.renewFingerprint()
+	return nil
+}
+
+// judgeLog settles whether the directory is a copy, by what only its open log can show.
+// Files that were rewritten have lost nothing if the marker vouches for them, as after a crash and a chown.
+func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
+	dir, lastRun := n.dataDir.LogDir(), host.LastRun(logs)
+	vouched, mayGoBack := n.marker.Vouches(lastRun, logs.FoundEnd()), n.dataDir.Format < version.Format4
+	stale := mayGoBack && lastRun != 0 && !vouched && !fingerprint.SpeaksFor(dir, lastRun)
+	switch {
+	case stale, rewritten && !vouched:
+		err = n.withRoom(func() error { return n.fingerprint.SetOrigin(fingerprint.Copied) })
+	case n.fingerprint.Unproven():
+		if vouched {
+			n.fingerprint.Prove()
+		}
+		err = n.withRoom(n.fingerprint.Renew)
+	}
+	if run := n.transport.Identity().Run; err == nil && mayGoBack { // This run may end before the log names it.
+		err = n.withRoom(func() error { return fingerprint.NoteRuns(dir, cmp.Or(lastRun, run), run) })
+	}
+	if err != nil {
+		return err
+	}
+	n.noteOriginal()
+	if n.fingerprint.Origin() != fingerprint.Own {
+		n.Log.Warn("this directory is a copy, so the node only catches up from the others; " +
+			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
+	} else if n.fingerprint.Blind() {
+		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
+			"the directory therefore counts as a copy after each reboot")
+	}
+	if n.beforeFormat6() { // An earlier release would look for a reserved block in the segment that is noted.
+		return fingerprint.ForgetSegment(dir)
+	}
+	return nil
+}
+
+func (n *node) storeOrigin(origin fingerprint.Origin) error {
+	defer n.noteOriginal()
+	return n.fingerprint.SetOrigin(origin)
+}
+
+func (n *node) noteOriginal() {
+	if err := n.fingerprint.NoteOriginal(); err != nil {
+		n.Log.Warn("cannot note which directory this one was copied from; run `ledgerline disown` on that, or delete it", "error", err)
+	}
+}
+
+func (n *node) beforeFormat6() bool { return n.savedFormat.Load() < version.Format6 }
+
+// logClock is the clock for the log's deadlines. It gives the zero time while the log can have none.
+func (n *node) logClock() func() time.Time {
+	datesChanges := fingerprint.DatesChanges(n.dataDir.LogDir())
+	if !datesChanges && !n.fingerprint.Blind() {
+		n.Log.Warn("this file system may not date changes by this machine's clock, so each commit takes three more syncs")
+	}
+	return func() time.Time {
+		if !datesChanges || n.beforeFormat6() {
+			return time.Time{}
+		}
+		return time.Now()
+	}
+}
+
+// guardAgainstRestores keeps the log from confirming a write that a restore in place could take back unnoticed.
+// Until the log has both deadlines and a note of its segment, only a new fingerprint at every sync ensures that.
+func (n *node) guardAgainstRestores(logs *raftlog.Store, clock func() time.Time) {
+	var noted uint32
+	dated := !clock().IsZero()
+	logs.OnSync(func(durable uint64) {
+		segment := raftlog.SegmentOf(durable)
+		if segment == noted || n.fingerprint.Blind() { // One blind fingerprint is like another.
+			return
+		}
+		if dated {
+			err := fingerprint.NoteSegment(logs.SegmentPath(segment))
+			if err == nil || errors.Is(err, fs.ErrNotExist) { // A test keeps the log on another file system.
+				noted = segment
+			}
+		}
+		dated = !clock().IsZero() // If the format has just risen, only the next frame is sure to have a deadline.
+		// A snapshot from before the note must not fit either. The next sync tries again, and keepFingerprintFresh logs a failure.
+		if n.fingerprint.Renew() != nil {
+			noted = 0
+		}
+	})
+}
+
+// renewAtStop keeps every backup that was taken while the node ran from fitting, so the log needs no deadline any more.
+func (n *node) renewAtStop(logs *raftlog.Store) {
+	if !n.renewFingerprint() {
+		return
+	}
+	if err := logs.DropDeadline(); err != nil {
+		n.Log.Warn("cannot note the stop, so a change of the files' owner or modes could make the directory count as a copy", "error", err)
+	}
+}
+
+// renewFingerprint does not stop the node if it fails, as it may on a full disk. The former fingerprint still says the same.
+func (n *node) renewFingerprint() (renewed bool) {
+	err := n.fingerprint.Renew()
+	if err != nil {
+		n.Log.Warn("cannot renew the fingerprint, so a recent backup could be restored in place unnoticed", "error", err)
+	}
+	return err == nil
+}
+
+// watchFingerprint keeps the log from confirming a write while a backup's fingerprint still fits.
+func (n *node) watchFingerprint(logs *raftlog.Store) (stop func()) {
+	watch, err := n.fingerprint.Watch(func() { n.renewFingerprint() })
+	if err != nil {
+		n.Log.Warn("cannot see backups being made, so only the log's change times would show a restore of a recent one", "error", err)
+		return func() {}
+	}
+	n.renewFingerprint() // A backup may have read it while the log was being opened.
+	logs.OnSync(func(uint64) { watch.Settle() })
+	return func() { _ = watch.Close() } // It has written nothing that could be lost.
+}
+
+// keepFingerprintFresh renews the fingerprint as the log advances.
+func (n *node) keepFingerprintFresh(ctx context.Context, logs *raftlog.Store) {
+	var renewedAt uint64
+	for sleep(ctx, renewInterval) {
+		if durable := logs.Durable(); durable != renewedAt && n.renewFingerprint() {
+			renewedAt = durable
+		}
+	}
+}

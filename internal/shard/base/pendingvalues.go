@@ -1,0 +1,109 @@
+package base
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// ListPending makes a base shard a shard.PendingLister. See index/unique/stalled.go for its use.
+// model/pendingvalues_log.pml checks which definitions it may read past.
+func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied iter.Seq[[]byte]) *wire.PendingValues {
+	b, feed := m.build(q.Build), &wire.Feed{}
+	if m.sealed && !m.leavesRecordsInSight(m.table, q) {
+		return nil
+	}
+	if b != nil {
+		feed = m.feed(b, to, q.Checkpoint, maxBytesRead)
+	}
+	if feed.Trimmed {
+		return nil
+	}
+	knowsBuild, version := b != nil, m.table.GetVersion()
+	said := &wire.PendingValues{}
+	list := func(mutations []*wire.Mutation) { said.Values = appendTaken(said.Values, mutations, to) }
+	list(feed.Mutations)
+	if feed.More { // Whatever is applied before the next question comes after this part, so the last part misses nothing.
+		said.MoreAfter = feed.Through
+		return said
+	}
+	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
+		list(branch.Change.Mutations)
+	}
+	for command := range unapplied {
+		var c wire.BaseCommand
+		// A power cut can set the applied state back to before a recent definition. That changes no record, and every
+		// change from the build's start on has its mutations. So the pending-value report is the same as if it had been applied.
+		if wire.MustDecode(&c, command); m.leavesRecordsInSight(c.Define, q) {
+			if c.Define.Version > version {
+				hasBuild := kept(topology.Build(c.Define, q.Build))
+				if knowsBuild && !hasBuild {
+					return nil
+				}
+				knowsBuild, version = hasBuild, c.Define.Version
+			}
+			continue
+		}
+		if c.Fill != nil { // A child takes the oldest of its parents' last definitions.
+			if last := c.Fill.GetTo().GetFinal().GetTable(); last != nil && (version == 0 || last.Version < version) {
+				knowsBuild, version = kept(topology.Build(last, q.Build)), last.Version
+			}
+			continue
+		}
+		// Any other kind of command, such as an unforeseen seal, may lead to values that this log does not show. A load comes
+		// before the table's first build.
+		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !c.Reconciled && c.Load == nil && !isUpkeep(&c) {
+			return nil
+		}
+		list(c.Commit.GetMutations())
+		list(c.Txn.GetPrepare().GetChange().GetMutations())
+		list(c.Txn.GetCommit().GetChange().GetMutations())
+	}
+	// A build is removed for good. So a log that lacks one which a later version has is from before it began, and the
+	// build's scan will bring its values. A log without any definition has taken no write.
+	if !knowsBuild && version >= max(q.BuildingIn, 1) {
+		return nil
+	}
+	return said
+}
+
+// listAttempts answers at once with the values that the attempts under way have claimed at the asking index shard.
+// The replica adds them to its pending-value report.
+func (l *leader) listAttempts(req *shard.Request) {
+	claimed := &wire.PendingValues{}
+	for g := range l.locks.All() {
+		if w := writeOf(g); w != nil {
+			claimed.Values = appendTaken(claimed.Values, w.intended, req.From.Shard)
+		}
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_PendingValues{PendingValues: claimed}})
+}
+
+// appendTaken adds the values that some mutations give to records, at one index shard.
+func appendTaken(values [][]byte, mutations []*wire.Mutation, index api.ShardID) [][]byte {
+	for _, e := range mutations {
+		if e.Shard == index && e.Op == wire.Mutation_PUT {
+			values = append(values, bytes.Clone(e.Key[:e.RecordAt]))
+		}
+	}
+	return values
+}
+
+// leavesRecordsInSight reports whether a definition, which may be nil, leaves this shard its records, or gives them to
+// children that are asked too.
+func (m *machine) leavesRecordsInSight(table *api.Table, q *wire.ListPending) bool {
+	children := topology.ParentIn(table, m.id).GetChildren()
+	asked := len(children) > 0 && slices.EqualFunc(children, q.Children, (*api.Range).EqualVT)
+	return table != nil && !table.Dropping && (topology.Has(table.Ranges, m.id) || asked)
+}
+
+// isUpkeep reports whether a command changes no record, and nothing that a request is judged by.
+func isUpkeep(c *wire.BaseCommand) bool {
+	return c.Scanned != nil || c.Trim != 0 || c.Revealed != 0 || c.Age || len(c.Purge) > 0 || c.Advance != nil ||
+		c.Lapses != nil
+}

@@ -95,6 +95,8 @@ func (r *Request) Dwell() time.Duration {
 // Class returns the class of work that a request is counted in.
 func (r *Request) Class() cause.Class {
 	switch {
+	case r.GetChanges() != nil, r.GetScan().GetBulk():
+		return cause.Export
 	case r.Bulk(), r.GetChunk() != nil:
 		return cause.Bulk
 	case r.Writes():

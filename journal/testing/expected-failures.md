@@ -70,7 +70,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
-| Bulk work stops while the engine is behind | `TestABuildEndsWhileTheEngineStaysSlightlyBehind` | Imports and exports |
 | Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores |
 | Nodes fall sick in turn | `TestAShardThatSlowsEveryLeaderStaysWhereItIs` | |
 | A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |

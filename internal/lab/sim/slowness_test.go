@@ -31,8 +31,13 @@ func oneShardOfUsers(w *world) (load *workload, signUp func(), signedUp *int) {
 	}, signedUp
 }
 
-func TestABuildEndsWhileTheEngineStaysSlightlyBehind(t *testing.T) {
+func TestABuildEndsWhileTheEngineStaysBehind(t *testing.T) {
 	t.Parallel()
+	buildBehindBy(t, 0.02)
+	buildBehindBy(t, 1)
+}
+
+func buildBehindBy(t *testing.T, behind float64) {
 	w := plainWorld(t, 1, func(*settings) {})
 	load, signUp, signedUp := oneShardOfUsers(w)
 	setBehind := func(share float64) {
@@ -43,24 +48,14 @@ func TestABuildEndsWhileTheEngineStaysSlightlyBehind(t *testing.T) {
 	setBehind(0.02)
 	signUp()
 	w.await("a sign-up", func() bool { return *signedUp == 1 })
+	setBehind(behind)
 	load.createIndex(load.byEmail)
 	ready := func() bool {
 		return topology.IndexNamed(w.view.TableNamed(users), load.byEmail.Name).GetState() == api.Index_READY
 	}
-	var broken error
 	if !w.wait(time.Minute, ready) {
-		broken = errors.New("an index of one row was not built in a minute")
-		var held time.Duration
-		for _, p := range w.processes() {
-			held += p.host.Causes().Cost(cause.Bulk, cause.EngineBehind).Waited
-		}
-		if held < 30*time.Second {
-			t.Fatalf("the engine held the build for only %v", held)
-		}
+		t.Fatalf("behind by %v, an index of one row was not built in a minute", behind)
 	}
-	setBehind(0)
-	w.await("the build, once the engines have caught up", ready)
-	xfail.Known(t, "bulk work stops while the engine is behind", broken)
 }
 
 // One shard is too much for any machine: its leader has a fifth of the CPU that it needs. So no hand-over can help.

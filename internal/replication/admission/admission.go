@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
 
 const (
@@ -178,6 +179,15 @@ func (c *Controller) Tick(now, delay time.Duration) {
 
 // Refusing reports whether any writes are being refused.
 func (c *Controller) Refusing() bool { return c.writes.refused.Load() > 0 && c.open.Load() > fewOpen }
+
+// Load tells the lane's scheduler what the last tick has found.
+func (c *Controller) Load() sched.Load {
+	load := sched.Load{Open: c.Open(), Behind: c.overdue >= 1}
+	if c.Refusing() {
+		load.Refused = float64(c.writes.refused.Load()) / whole
+	}
+	return load
+}
 
 // Arrival is a client's request, and the queues that it meets.
 type Arrival struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
@@ -20,15 +21,14 @@ func (*workClock) FlushUrgent()         {}
 
 // refusalsBeside has writes take a part of a real lane's time for 30 s. From the tenth second on, bulk work of some
 // kind always has another job for it. The lane and its controller are joined as in a worker of the host.
-func refusalsBeside(load float64, bulk func(*sched.Lane, func(finish func()))) (refused, jobs int) {
+func refusalsBeside(load float64, bulk cause.Class) (refused, jobs int) {
 	const writeTakes, jobTakes = 50 * time.Microsecond, 5 * time.Millisecond
 	clock := &workClock{}
 	lane := sched.NewLoop(clock).NewLane(1, func(work func()) { work() }, clock)
 	c := New(DefaultShedAfter, 1)
 	lane.Every(shard.TickInterval, func() {
 		c.Tick(clock.now, c.Delay(lane.MeasureDelay()))
-		lane.CountClients(c.Open())
-		lane.HoldBackground(c.Refusing())
+		lane.SetLoad(c.Load())
 	})
 	var nextWrite time.Duration
 	var spend func(time.Duration)
@@ -58,10 +58,10 @@ func refusalsBeside(load float64, bulk func(*sched.Lane, func(finish func()))) (
 		jobs++
 		spend(jobTakes)
 		finish()
-		bulk(lane, job)
+		lane.Schedule(bulk, 0, nil, job)
 	}
-	if bulk != nil {
-		lane.After(10*time.Second, func() { bulk(lane, job) })
+	if bulk != cause.Unknown {
+		lane.After(10*time.Second, func() { lane.Schedule(bulk, 0, nil, job) })
 	}
 	for clock.now < 30*time.Second {
 		if !lane.Turn() {
@@ -73,10 +73,10 @@ func refusalsBeside(load float64, bulk func(*sched.Lane, func(finish func()))) (
 
 func TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry(t *testing.T) {
 	const easy, busy = 0.7, 0.94
-	if refused, _ := refusalsBeside(busy, nil); refused > 0 {
+	if refused, _ := refusalsBeside(busy, cause.Unknown); refused > 0 {
 		t.Fatalf("%d writes were refused without any bulk work", refused)
 	}
-	for name, bulk := range map[string]func(*sched.Lane, func(func())){"a build": (*sched.Lane).Build, "resharding": (*sched.Lane).Steady} {
+	for name, bulk := range map[string]cause.Class{"a build": cause.Bulk, "resharding": cause.Copy} {
 		if refused, jobs := refusalsBeside(easy, bulk); refused > 0 || jobs == 0 {
 			t.Errorf("at an easy load %s ran %d jobs, and had %d writes refused", name, jobs, refused)
 		}

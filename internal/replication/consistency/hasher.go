@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func startOf(span *wire.CheckSpan, machine shard.Machine) []byte {
 }
 
 func (h *Hasher) goOn(job *hashing, done func(*wire.Checksum)) {
-	h.site.Lane.Background(func(finish func()) {
+	h.site.Lane.Schedule(cause.Maintenance, 0, nil, func(finish func()) {
 		if h.current != job {
 			finish()
 			return

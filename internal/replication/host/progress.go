@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 )
 
 // A node is well only while its disk, its lanes and its links all get through their work. The control lane looks at each tick.
@@ -17,14 +18,18 @@ func (c *control) noteProgress() {
 	c.monitor.NoteReads(h.cfg.ReadsReturn(), now)
 	c.monitor.NoteEngineWrites(h.cfg.WritesReturn(), h.cfg.Behind() >= 1, now)
 	c.monitor.NoteLanes(!slices.ContainsFunc(h.workers, (*worker).stalled), now)
+	full := false
 	for node := range c.monitor.Peers {
 		if h.cfg.Arriving(node) {
 			c.monitor.Excuse(node, now)
 		}
 		if h.cfg.LinkWait(node) > 0 {
 			c.watchLinksUntil = now + linksWatchedFor
+			peer := c.Peer(node)
+			full = full || h.cfg.LinkWait(node) > drain.LargeWriteWait && !peer.Down && !peer.Sick
 		}
 	}
+	h.linksAreFull.Store(full)
 	h.linksWereFull.Store(now < c.watchLinksUntil)
 }
 

@@ -99,7 +99,7 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 		Write: req.Writes() || req.Bulk(), Backlog: w.lane.Backlog(),
 		Light: func() bool { return w.light(req.Account) },
 	}
-	if arrival.Write {
+	if arrival.Write && req.Class() != cause.Export {
 		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()
 	}
 	admitted, refusal := w.admission.Admit(arrival)

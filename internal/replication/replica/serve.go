@@ -389,10 +389,6 @@ func (e env) Charge(req *shard.Request, work func()) {
 	e.r.set.Meter.Resume(e.r.shard, req, work)
 }
 
-func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
-	return e.r.set.Lane.RestAfter(account, took)
-}
-
 func (e env) After(d time.Duration, f func()) {
 	e.r.set.Lane.After(d, func() {
 		if e.resume() {

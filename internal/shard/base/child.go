@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -95,7 +96,7 @@ func (c *child) next() {
 	case c.caughtUp || step.Cutover != 0 || slices.ContainsFunc(c.state.Copies, func(from *wire.Copy) bool { return from.Behind > 0 }):
 		c.round(step, func() {})
 	default:
-		c.term.Steady(func(finish func()) { c.round(step, finish) })
+		c.term.Schedule(cause.Copy, nil, func(finish func()) { c.round(step, finish) })
 	}
 }
 

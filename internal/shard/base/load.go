@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
@@ -32,7 +33,7 @@ func isClients(req *shard.Request) bool {
 
 // serveLoad takes the lane's spare time, since other tables may be in use.
 func (l *leader) serveLoad(req *shard.Request, op *api.LoadRequest) {
-	l.term.Background(func(finish func()) {
+	l.term.Schedule(cause.Bulk, req, func(finish func()) {
 		load, err := l.checkLoad(op)
 		if err != nil || req.Answered() {
 			finish()

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -45,7 +46,7 @@ func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
 	}
 	var pg page
 	if err == nil {
-		if s.Bulk && r.term.Spare() < sched.AllSpare {
+		if s.Bulk && r.term.Allowance(cause.Export, 0) < sched.IdleShare {
 			p.Limit = min(p.Limit, busyBulkRows)
 		}
 		pg, err = r.readPage(o, p)

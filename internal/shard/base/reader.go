@@ -41,8 +41,8 @@ func (l *leader) serveRead(req *shard.Request) {
 			return
 		}
 		// In the fair queue of reads, a caller's lookups would wait behind all of its pages.
-		l.term.Build(func(finish func()) {
-			l.term.Charge(req, func() { l.answerRead(req) })
+		l.term.Schedule(req.Class(), req, func(finish func()) {
+			l.answerRead(req)
 			finish()
 		})
 	})

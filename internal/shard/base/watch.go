@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 		more, trimmed := ask.Start != api.ChangesRequest_NOW, l.trimmed(changefeed.Span(from))
 		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: more, Trimmed: trimmed})
 	case from.Snapshot != nil:
-		l.term.Background(func(finish func()) { l.term.Charge(req, func() { ws.readChanges(req, finish) }) })
+		l.term.Schedule(cause.Export, req, func(finish func()) { ws.readChanges(req, finish) })
 	case ask.Backup && ask.UntilUs > s.TimeUs:
 		l.propose(&wire.BaseCommand{Advance: &wire.Advance{TimeUs: ask.UntilUs, Timeline: l.newTimeline()}}, func(any) {
 			l.term.After(0, func() { ws.watch(req, ask) })

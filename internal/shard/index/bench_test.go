@@ -264,19 +264,19 @@ func (s *benchShard) ReadAside(read func(kv.Reader), done func()) {
 	s.later = append(s.later, done)
 }
 
-func (s *benchShard) Now() time.Duration                      { return s.now }
-func (s *benchShard) Wall() time.Time                         { return time.Unix(1e9, 0).Add(s.now) }
-func (s *benchShard) Rand() *rand.Rand                        { return s.rng }
-func (s *benchShard) View() *topology.View                    { return s.view }
-func (*benchShard) FullDisk() *wire.FullDisk                  { return nil }
-func (*benchShard) MajorityGivenUp() bool                     { return false }
-func (*benchShard) CrashVector() []*wire.Incarnation          { return nil }
-func (*benchShard) MayHaveForgotten([]*wire.Incarnation) bool { return false }
-func (*benchShard) Barrier(_ *shard.Request, done func())     { done() }
-func (*benchShard) Share(_ *shard.Request, work func())       { work() }
-func (*benchShard) Background(job func(finish func()))        { job(func() {}) }
-func (*benchShard) Hurry()                                    {}
-func (*benchShard) Spare() float64                            { return 1 }
+func (s *benchShard) Now() time.Duration                                              { return s.now }
+func (s *benchShard) Wall() time.Time                                                 { return time.Unix(1e9, 0).Add(s.now) }
+func (s *benchShard) Rand() *rand.Rand                                                { return s.rng }
+func (s *benchShard) View() *topology.View                                            { return s.view }
+func (*benchShard) FullDisk() *wire.FullDisk                                          { return nil }
+func (*benchShard) MajorityGivenUp() bool                                             { return false }
+func (*benchShard) CrashVector() []*wire.Incarnation                                  { return nil }
+func (*benchShard) MayHaveForgotten([]*wire.Incarnation) bool                         { return false }
+func (*benchShard) Barrier(_ *shard.Request, done func())                             { done() }
+func (*benchShard) Share(_ *shard.Request, work func())                               { work() }
+func (*benchShard) Schedule(_ cause.Class, _ *shard.Request, job func(finish func())) { job(func() {}) }
+func (*benchShard) Hurry()                                                            {}
+func (*benchShard) Allowance(cause.Class, uint64) float64                             { return 1 }
 
 func (*benchShard) Causes() *cause.Counter { return nil }
 

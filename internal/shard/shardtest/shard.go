@@ -312,6 +312,8 @@ func (sh *Shard) offerToFollower(req *shard.Request) {
 
 // env is the world as one replica sees it.
 type env struct {
+	// turns has the requests whose jobs wait, run or rest, in order.
+	turns []*shard.Request
 	*Shard
 	node api.NodeID // each term's leader has its own
 	dead bool
@@ -334,8 +336,6 @@ func (e *env) Share(_ *shard.Request, work func()) {
 		work()
 	}
 }
-
-func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 
 func (e *env) MayHaveForgotten(since []*wire.Incarnation) bool {
 	return !slices.EqualFunc(e.vector, since, (*wire.Incarnation).EqualVT)
@@ -459,28 +459,13 @@ func (t *term) queueIfLeading(step *Step) {
 	}
 }
 
-func (t *term) Background(job func(finish func())) {
-	t.After(t.Rest, func() {
-		began := t.Now()
-		job(func() { t.InBackground += t.Now() - began })
-	})
-}
-
 func (t *term) AgreedTime() time.Time { return t.ClusterTime().Add(-t.stage.Disputed) }
 
 func (t *term) SureTime() (time.Time, bool) { return t.ClusterTime(), true }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
-func (t *term) Charge(_ *shard.Request, work func()) { work() }
-
-func (t *term) Build(job func(finish func())) { t.Background(job) }
-
-func (t *term) Steady(job func(finish func())) { t.Background(job) }
-
 func (*term) Hurry() {}
-
-func (t *term) Spare() float64 { return 1 }
 
 func (t *term) ReadAside(read func(kv.Reader), done func()) {
 	read(t.leader.space)

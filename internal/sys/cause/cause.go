@@ -17,14 +17,16 @@ const (
 	Write
 	// Copy fills the new shards of a split or a merge.
 	Copy
-	// Bulk is builds, imports, exports and change feeds.
+	// Bulk is builds, imports and restores.
 	Bulk
+	// Export is exports, backups and change feeds, which only read.
+	Export
 	// Maintenance is checks, expiry and the catalog's work.
 	Maintenance
 	classes
 )
 
-var classNames = [classes]string{"unknown", "replication", "lookup", "write", "copy", "bulk", "maintenance"}
+var classNames = [classes]string{"unknown", "replication", "lookup", "write", "copy", "bulk", "export", "maintenance"}
 
 func (c Class) String() string { return classNames[c] }
 

@@ -5,7 +5,8 @@
 // are due, then its owner's flush, which sends and stores what the turn produced.
 // So the busier a lane is, the larger its batches grow, with no delay added to
 // an idle one. Lookups do not wait for a long turn: they are urgent, and the lane
-// yields to them between its other events.
+// yields to them between its other events. Work that can wait gets a share of the
+// time, by its class (classes.go).
 //
 // Code on a lane needs no locks, and is deterministic given the order of posts
 // and the clock. A Loop gives it its turns (loop.go).
@@ -52,7 +53,9 @@ type Lane struct {
 
 	timers timers
 	timerN uint64
-	pacer
+	clients
+	jobs      []*jobQueue
+	allowance allowance
 	delays
 	causes cause.Counter
 }
@@ -67,8 +70,8 @@ type Owner interface {
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
 	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner}
-	l.Reads = Share{lane: l, post: l.PostUrgent, limit: readTime, class: cause.Lookup}
-	l.Writes = Share{lane: l, post: l.Post, limit: writeTime, class: cause.Write}
+	l.Reads = Share{lane: l, post: l.PostUrgent, limit: classes[cause.Lookup].turnTime, class: cause.Lookup}
+	l.Writes = Share{lane: l, post: l.Post, limit: classes[cause.Write].turnTime, class: cause.Write}
 	l.publishTimers()
 	p.lanes = append(p.lanes, l)
 	return l

@@ -4,7 +4,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
+
+// restFactor is how many times as long as a job took a class rests at its least share.
+const restFactor = 24
 
 type handClock struct{ now time.Duration }
 
@@ -72,8 +77,8 @@ func TestEveryKeepsItsPhaseAndSkipsWhatItMissed(t *testing.T) {
 func TestBackgroundWorkYieldsToClients(t *testing.T) {
 	d := newDiary()
 	var running []func()
-	for range idleJobs + 2 {
-		d.Background(func(finish func()) { running = append(running, finish) })
+	for range IdleShare + 2 {
+		d.Schedule(cause.Maintenance, 0, nil, func(finish func()) { running = append(running, finish) })
 	}
 	after := func(wait time.Duration, want int) {
 		t.Helper()
@@ -83,25 +88,25 @@ func TestBackgroundWorkYieldsToClients(t *testing.T) {
 			t.Fatalf("%d jobs have started, want %d", len(running), want)
 		}
 	}
-	after(0, idleJobs)
+	after(0, IdleShare)
 
 	const took = 10 * time.Millisecond
-	d.CountClients(1000)
-	after(took, idleJobs)
+	d.SetLoad(Load{Open: 1000})
+	after(took, IdleShare)
 	for _, finish := range running {
 		finish()
 	}
-	after(restFactor*took-1, idleJobs)
-	after(1, idleJobs+1)
+	after(restFactor*took-1, IdleShare)
+	after(1, IdleShare+1)
 }
 
 func TestBackgroundWorkGetsLessAsMoreRequestsAreOpen(t *testing.T) {
-	for open, want := range map[int]float64{0: idleJobs, 1: idleJobs, 3: 1, 12: 0.25, 1000: 0.04} {
+	for open, want := range map[int]float64{0: IdleShare, 1: IdleShare, 3: 1, 12: 0.25, 1000: 0.04} {
 		d := newDiary()
 		for range 100 {
-			d.CountClients(open)
+			d.SetLoad(Load{Open: open})
 		}
-		if got := d.leftOver(); got < 0.99*want || got > 1.01*want {
+		if got := d.Allowance(cause.Maintenance, 0); got < 0.99*want || got > 1.01*want {
 			t.Errorf("with %d requests open, %v is spare, want %v", open, got, want)
 		}
 	}
@@ -117,7 +122,7 @@ func TestBulkWorkRestsOnlyWhileTheLaneServesAnotherAccount(t *testing.T) {
 	}
 	expect := func(account uint64, want time.Duration) {
 		t.Helper()
-		if got := d.RestAfter(account, took); got != want {
+		if got := time.Duration(float64(took) * (1/d.Allowance(cause.Lookup, account) - 1)); got != want {
 			t.Errorf("account %d rests for %v, want %v", account, got, want)
 		}
 	}
@@ -129,18 +134,6 @@ func TestBulkWorkRestsOnlyWhileTheLaneServesAnotherAccount(t *testing.T) {
 	serve(2)
 	expect(1, restFactor*took)
 	expect(2, 0)
-}
-
-func TestBackgroundWorkWaitsWhileItIsHeld(t *testing.T) {
-	d, started := newDiary(), false
-	d.HoldBackground(true)
-	d.Background(func(func()) { started = true })
-	if d.Turn(); started {
-		t.Fatal("a job has started")
-	}
-	if d.HoldBackground(false); !started {
-		t.Fatal("the job has not started")
-	}
 }
 
 func TestTheDelayCountsTimeWithoutACoreWhileThereAreClients(t *testing.T) {
@@ -177,15 +170,14 @@ func TestOnlyAQueueThatNeverDrainsIsStanding(t *testing.T) {
 	}
 }
 
-func TestSteadyWorkKeepsItsShareUnderAnyLoad(t *testing.T) {
+func TestACopyKeepsItsShareUnderAnyLoad(t *testing.T) {
 	const took = 10 * time.Millisecond
 	for open, rest := range map[int]time.Duration{0: 0, 1: 7 * took, 1000: 3 * took} {
 		d := newDiary()
-		d.CountClients(open)
-		d.HoldBackground(open == 1000)
+		d.SetLoad(Load{Open: open, Refused: float64(open / 1000)})
 		var starts []time.Duration
 		for range 2 {
-			d.Steady(func(finish func()) {
+			d.Schedule(cause.Copy, 0, nil, func(finish func()) {
 				starts = append(starts, d.Now())
 				d.After(took, finish)
 			})

@@ -14,10 +14,8 @@ import (
 // that has had the least time goes first. A lane that keeps up never has such a queue.
 
 const (
-	// Reads have so long each time that urgent events run, and writes in each turn.
-	readTime, writeTime = 2 * time.Millisecond, 4 * time.Millisecond
-	// In long turns writes may have up to this.
-	mostWriteTime = 6 * writeTime
+	// Reads have their class's time whenever urgent events run, and writes theirs in each turn. In long turns writes may have up to this.
+	mostWriteTime = 24 * time.Millisecond
 	// blockedPause is how often a queue looks whether its links have room again.
 	blockedPause = time.Millisecond
 )
@@ -28,7 +26,7 @@ type Job struct {
 	// Link is the way that its answer takes, or 0.
 	Link uint32
 	// Once Request is answered the job need not wait, and Run must cost next to nothing.
-	Request interface{ Answered() bool }
+	Request Request
 	Run     func()
 }
 
@@ -98,6 +96,7 @@ func (s *Share) Queue(job Job) {
 // fitWriteTime ends a turn that began at some time. While writes wait, the next turn gives them half as long as all else
 // took in this one. Where turns are long, as on a slow machine, a fixed time would be too small a share to keep up.
 func (l *Lane) fitWriteTime(began time.Duration) {
+	writeTime := classes[cause.Write].turnTime
 	l.Writes.limit = writeTime
 	if len(l.Writes.flows) > 0 {
 		l.Writes.limit = min(max((l.Now()-began-l.Writes.spent)/2, writeTime), mostWriteTime)

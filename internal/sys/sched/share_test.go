@@ -4,7 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
+
+var readTime, writeTime = classes[cause.Lookup].turnTime, classes[cause.Write].turnTime
 
 type request struct{ answered bool }
 

@@ -22,8 +22,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
-	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -122,16 +122,16 @@ func (f *Backfiller) addScanner(s *scanner, wait time.Duration) {
 // queueChunk waits for the chunk's time outside the lane's background slots.
 func (f *Backfiller) queueChunk(s *scanner, wait time.Duration) {
 	f.term.After(wait, func() {
-		queue := f.term.Build
-		if f.onlyShadows(s) && f.term.Spare() < sched.SteadyShare {
-			queue = f.term.Steady
+		class := cause.Bulk
+		if f.onlyShadows(s) && f.term.Allowance(cause.Bulk, 0) < f.term.Allowance(cause.Copy, 0) {
+			class = cause.Copy
 		}
-		queue(func(finish func()) { f.beginChunk(s, finish) })
+		f.term.Schedule(class, nil, func(finish func()) { f.beginChunk(s, finish) })
 	})
 }
 
 // onlyShadows reports whether a scan serves only to reshard indexes. That may be the cure for an overload, so it gets
-// the steady share of the time if builds get less.
+// the share of a copy if builds get less.
 func (f *Backfiller) onlyShadows(s *scanner) bool {
 	return !slices.ContainsFunc(s.builds, func(id api.BuildID) bool {
 		b := f.shard.Backfilled(id)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -241,7 +242,7 @@ func (f *Backfiller) sendParts(d *delivery, partFor func(to api.ShardID) chunkPa
 	waiting, entries := 0, 0 // the parts that are on their way, and their entries
 	var send func()
 	send = func() {
-		for ; len(unsent) > 0 && float64(entries) < max(entriesInFlight*f.term.Spare(), leastInFlight) && !d.failed; unsent = unsent[1:] {
+		for ; len(unsent) > 0 && float64(entries) < max(entriesInFlight*f.term.Allowance(cause.Bulk, 0), leastInFlight) && !d.failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
 			if part.Chunk == nil {
 				continue

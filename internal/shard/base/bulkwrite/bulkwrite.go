@@ -8,6 +8,7 @@ package bulkwrite
 import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func Serve(term shard.Term, req *shard.Request, op *api.BulkWriteRequest, serve 
 		req.Fail(err)
 		return
 	}
-	term.Build(func(finish func()) {
+	term.Schedule(cause.Bulk, req, func(finish func()) {
 		b := &bulkWrite{term: term, serve: serve, req: req, op: op, results: make([]*api.WriteResult, len(op.Writes))}
 		b.leaveLane = shard.FinishWithin(term, shard.OtherShardsPatience, finish)
 		b.step()
@@ -53,7 +54,7 @@ func Serve(term shard.Term, req *shard.Request, op *api.BulkWriteRequest, serve 
 }
 
 func (b *bulkWrite) mayBegin() bool {
-	window := max(bulkWindow*b.term.Spare(), leastBulkWindow)
+	window := max(bulkWindow*b.term.Allowance(cause.Bulk, 0), leastBulkWindow)
 	return b.begun < len(b.results) && float64(b.begun-b.ended) < window && !b.req.Answered()
 }
 

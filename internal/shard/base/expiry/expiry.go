@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -133,7 +134,7 @@ func (x *Expirer) Tick() {
 		return
 	}
 	e.busy = true
-	x.term.Background(func(finish func()) {
+	x.term.Schedule(cause.Maintenance, nil, func(finish func()) {
 		leaveLane := shard.FinishWithin(x.term, expiryHold, finish)
 		step(e, now, func(pause time.Duration) {
 			leaveLane()

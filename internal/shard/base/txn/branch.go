@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -129,14 +130,14 @@ func (b *branch) evaluate() {
 		b.work = b.owner.store.Begin(b.req, b.step, b.guards)
 	}
 	term := b.owner.term
-	began := term.Now()
 	switch done, err := b.work.Evaluate(b.vote); {
 	case !done && b.work.Paused():
-		term.After(max(term.RestAfter(b.req.Account, term.Now()-began), time.Millisecond), func() {
+		term.Schedule(cause.Write, b.req, func(finish func()) {
 			term.Share(b.req, func() {
 				if !b.ended() && !b.resolving {
 					b.evaluate()
 				}
+				finish()
 			})
 		})
 	case !done:

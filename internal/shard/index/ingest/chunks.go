@@ -79,7 +79,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
-		share := chunkShare(in.term.Spare(), len(in.sources), in.state.Index.Replaces != 0)
+		share := chunkShare(in.term.Allowance(cause.Bulk, 0), len(in.sources), in.state.Index.Replaces != 0)
 		pause := in.pace.end(in.term.Now(), size, share)
 		source, isSource := in.state.Source(req.From.Shard)
 		if !isSource {

@@ -2,11 +2,11 @@ package query
 
 import (
 	"bytes"
-	"time"
+	"cmp"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/fifo"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 // An account's pages of large records are read one at a time. Side by side they would finish no sooner,
@@ -18,14 +18,11 @@ const (
 	largePageBytes = MaxPageBytes / 2
 	// While other accounts use the lane, a large scan fetches no more in a round than an ordinary one may.
 	sharedRoundBytes = maxChecks * usualRecordBytes
-	// maxLargeTurn keeps a page that waits for a source, or has failed, from holding up the rest.
-	maxLargeTurn = 20 * time.Millisecond
 )
 
-// largeScans are an account's scans that wait for their turn. Open requests bound them.
-// It exists from the first one's turn until the rest after the last.
+// largeScans are an account's scans that wait for their turn.
 type largeScans struct {
-	waiting []largeScan
+	count int
 	// The scan that came last was of this value, and needed this room for each record.
 	value       []byte
 	recordBytes int
@@ -44,57 +41,41 @@ func (s *Server) scanAgain(next largeScan, checks int) {
 		s.startScan(next.req, next.plan, next.recordBytes, next.done)
 		return
 	}
-	account := next.req.Account
-	queue, busy := s.large[account]
-	if !busy {
-		queue = &largeScans{}
-		s.large[account] = queue
-	}
-	queue.waiting = append(queue.waiting, next)
-	queue.value, queue.recordBytes = next.plan.Value, next.recordBytes
-	if !busy {
-		s.startNextLarge(account)
-	}
+	s.queueLarge(next)
 }
 
 // joinLarge queues a scan that is like the account's last large one, and reports whether it did.
 // To find out again that the records are large, every source would have to read one.
 func (s *Server) joinLarge(req *shard.Request, p plan, done func(page)) bool {
-	queue := s.large[req.Account]
-	if queue == nil || len(queue.waiting) == 0 || !p.Whole || p.Limit*queue.recordBytes < largePageBytes || !bytes.Equal(p.Value, queue.value) {
+	queued := s.large[req.Account]
+	if queued == nil || !p.Whole || p.Limit*queued.recordBytes < largePageBytes || !bytes.Equal(p.Value, queued.value) {
 		return false
 	}
-	queue.waiting = append(queue.waiting, largeScan{req, p, queue.recordBytes, done})
+	s.queueLarge(largeScan{req, p, queued.recordBytes, done})
 	return true
 }
 
-func (s *Server) startNextLarge(account uint64) {
-	queue := s.large[account]
-	for len(queue.waiting) > 0 {
-		next := fifo.Pop(&queue.waiting)
-		if !next.req.Abandoned() {
-			s.takeTurn(account, next)
+func (s *Server) queueLarge(next largeScan) {
+	account := next.req.Account
+	queued := cmp.Or(s.large[account], &largeScans{})
+	s.large[account] = queued
+	queued.count, queued.value, queued.recordBytes = queued.count+1, next.plan.Value, next.recordBytes
+	s.env.Schedule(cause.Lookup, next.req, func(finish func()) {
+		queued.count--
+		if queued.count == 0 {
+			delete(s.large, account)
+		}
+		if next.req.Abandoned() {
+			finish()
+			next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
 			return
 		}
-		next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
-	}
-	delete(s.large, account)
-}
-
-func (s *Server) takeTurn(account uint64, next largeScan) {
-	began, ended := s.env.Now(), false
-	endTurn := func() {
-		if !ended {
-			ended = true
-			s.env.After(s.env.RestAfter(account, s.env.Now()-began), func() { s.startNextLarge(account) })
+		if s.env.Allowance(cause.Lookup, account) < 1 {
+			next.plan.roundBytes = sharedRoundBytes
 		}
-	}
-	s.env.After(maxLargeTurn, endTurn)
-	if s.env.RestAfter(account, maxLargeTurn) > 0 {
-		next.plan.roundBytes = sharedRoundBytes
-	}
-	s.startScan(next.req, next.plan, next.recordBytes, func(pg page) {
-		next.done(pg)
-		endTurn()
+		s.startScan(next.req, next.plan, next.recordBytes, func(pg page) {
+			next.done(pg)
+			finish()
+		})
 	})
 }

@@ -172,9 +172,6 @@ func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
 // Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
 func (s *Server) Tick() {
 	s.checks, s.ticks = 0, s.ticks+1
-	for _, queue := range s.large {
-		queue.waiting = slices.DeleteFunc(queue.waiting, func(l largeScan) bool { return l.req.Answered() })
-	}
 	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
 	s.dropEndedTotals()
 	if len(s.departures.all) > 0 {

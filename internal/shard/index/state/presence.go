@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 // Every claim, and every login with an unknown address, asks for a unique value that has no entry. No cache has that
@@ -57,7 +58,7 @@ func (s *State) FillFilter(term shard.Term) {
 	}
 	from, count := p.next, min(p.misses*entriesPerMiss, maxWalkStep)
 	p.misses, p.walking = 0, true
-	term.Background(func(finish func()) {
+	term.Schedule(cause.Maintenance, nil, func(finish func()) {
 		var hashes []uint64
 		var next []byte
 		term.ReadAside(func(r kv.Reader) { hashes, next = hashValues(r, from, count) }, func() {

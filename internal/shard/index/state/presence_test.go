@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -42,7 +43,9 @@ func newUniqueShard(cacheBytes int) *uniqueShard {
 	return s
 }
 
-func (*uniqueShard) Background(job func(finish func())) { job(func() {}) }
+func (*uniqueShard) Schedule(_ cause.Class, _ *shard.Request, job func(finish func())) {
+	job(func() {})
+}
 
 func (s *uniqueShard) ReadAside(read func(kv.Reader), done func()) {
 	read(s.space.Space)

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 )
 
@@ -68,7 +69,7 @@ func (v *validation) walk() {
 		v.suspects = v.suspects[1:]
 		v.examine(suspect)
 	default:
-		v.env.Build(v.step)
+		v.env.Schedule(cause.Bulk, nil, v.step)
 	}
 }
 

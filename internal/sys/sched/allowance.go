@@ -25,15 +25,10 @@ const (
 	// A sign counts as at most so many times its limit, since one stall of the machine says little about a build.
 	maxStrain = 2.5
 	// A build begins with at most this allowance. It is taken to have ended once it has not asked for so long.
-	firstAllowance, buildsEndAfter = 0.25, 2 * maxRest
+	firstAllowance, bulkEndsAfter = 0.25, 2 * maxRest
 	// Each tick has this weight in the wait of requests without a build.
 	calmWeight = 0.02
-	// A lane rests this long at most after one of a build's jobs. One that would earn more has mostly waited for others.
-	maxBuildRest = time.Second
 )
-
-// AllSpare is what Spare returns while the lane has next to no clients.
-const AllSpare = idleJobs
 
 // allowance is the part of a lane's time that its clients have been found to bear builds for.
 type allowance struct {
@@ -50,7 +45,7 @@ type allowance struct {
 func (l *Lane) adjustAllowance() {
 	a, wait := &l.allowance, l.open/max(l.rate, 1)
 	used := l.Now() < a.usedUntil
-	if (!used || a.share == LeastShare) && !l.background.held {
+	if (!used || a.share == LeastShare) && l.load.Refused == 0 {
 		a.calmWait += (wait - a.calmWait) * calmWeight
 		a.calmDelay += (min(l.Delay(), mostCalmDelay).Seconds() - a.calmDelay) * calmWeight
 	}
@@ -58,7 +53,7 @@ func (l *Lane) adjustAllowance() {
 		wait/max(easyWait.Seconds(), easySlowdown*a.calmWait),
 		l.Delay().Seconds()/max(easyDelay.Seconds(), easySlowdown*a.calmDelay),
 	)
-	if l.nearRefusing() {
+	if l.load.Behind || l.load.Refused > 0 || l.load.EngineBehind {
 		strain = maxStrain
 	}
 	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), LeastShare), 1)
@@ -66,25 +61,3 @@ func (l *Lane) adjustAllowance() {
 		a.share = min(a.share, firstAllowance)
 	}
 }
-
-// Build runs a job of an index's build, or of a bulk write, when the lane can spare the time. While background work is
-// held it still runs one now and then, so that a build ends under any load. The job must call finish once.
-func (l *Lane) Build(job func(finish func())) {
-	l.builds.waiting = append(l.builds.waiting, job)
-	l.After(0, l.startBuilds)
-}
-
-func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Spare, maxBuildRest) }
-
-// Spare returns how much the lane has for builds, and notes that one is at work. At 1 the lane runs a job all the time,
-// and beyond that a job may have more under way.
-func (l *Lane) Spare() float64 {
-	l.allowance.usedUntil = l.Now() + buildsEndAfter
-	if l.nearRefusing() {
-		return LeastShare
-	}
-	return max(l.leftOver(), l.allowance.share)
-}
-
-// nearRefusing reports whether the lane refuses writes, or is close to that.
-func (l *Lane) nearRefusing() bool { return l.background.held || l.strained }

@@ -3,6 +3,8 @@ package sched
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
 // serve has a lane count 20,000 requests a second for 20 s. They take longer by a cost for each whole job of a build.
@@ -15,8 +17,9 @@ func (d *diary) serve(calm, cost time.Duration, building bool) (least, most floa
 			d.Foreground(1)
 		}
 		d.clock.now += tick
-		if d.CountClients(int((calm.Seconds() + spare*cost.Seconds()) * perSecond)); building {
-			spare = d.Spare()
+		d.SetLoad(Load{Open: int((calm.Seconds() + spare*cost.Seconds()) * perSecond)})
+		if building {
+			spare = d.Allowance(cause.Bulk, 0)
 		}
 		if i >= ticks/2 {
 			least, most = min(least, spare), max(most, spare)
@@ -35,7 +38,7 @@ func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
 		"they are quick anyway":     {ms, 4 * ms, 0, 0.5},
 		"the replicas are far away": {20 * ms, 40 * ms, 0, 0.25},
 		"any of it hurts":           {2 * ms, time.Second, 0, LeastShare},
-		"the lane has a queue":      {2 * ms, 0, 2 * mostCalmDelay, idleJobs / 40.0},
+		"the lane has a queue":      {2 * ms, 0, 2 * mostCalmDelay, IdleShare / 40.0},
 		"it always has a short one": {2 * ms, 0, 2 * easyDelay, 1},
 	} {
 		d := newDiary()
@@ -47,40 +50,11 @@ func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
 	}
 }
 
-func TestBulkWorkYieldsBeforeTheEngineHasWritesRefused(t *testing.T) {
-	d := newDiary()
-	if d.SetStrained(true); d.Spare() != LeastShare || d.leftOver() != LeastShare {
-		t.Errorf("a build gets %v, and other work %v", d.Spare(), d.leftOver())
-	}
-}
-
-func TestABuildAdvancesInOverloadButWaitsForAnEngineThatIsBehind(t *testing.T) {
-	const took = 10 * time.Millisecond
-	d := newDiary()
-	d.CountClients(5)
-	d.HoldBackground(true)
-	d.HoldSteady(true)
-	var starts []time.Duration
-	for range 2 {
-		d.Build(func(finish func()) {
-			starts = append(starts, d.Now())
-			d.After(took, finish)
-		})
-	}
-	for ; d.clock.now < 2*time.Second; d.clock.now += time.Millisecond {
-		for d.HoldSteady(d.clock.now < time.Second); d.Turn(); {
-		}
-	}
-	if len(starts) != 2 || starts[0] != time.Second || starts[1]-starts[0] != took+restFactor*took {
-		t.Errorf("the jobs started at %v", starts)
-	}
-}
-
 func TestABuildGivesWayToAQueueThatCameWithIt(t *testing.T) {
 	d := newDiary()
 	d.serve(2*time.Millisecond, 0, false)
 	d.last.Store(int64(2 * easyDelay))
-	d.Spare()
+	d.Allowance(cause.Bulk, 0)
 	for range 10 {
 		d.clock.now += 50 * time.Millisecond
 		d.adjustAllowance()
@@ -92,10 +66,9 @@ func TestABuildGivesWayToAQueueThatCameWithIt(t *testing.T) {
 
 func TestABuildWhoseJobsWaitForASlowNetworkStillAdvances(t *testing.T) {
 	d, jobs := newDiary(), 0
-	d.CountClients(5)
-	d.HoldBackground(true)
+	d.SetLoad(Load{Open: 5, Refused: 1})
 	for range 100 {
-		d.Build(func(finish func()) {
+		d.Schedule(cause.Bulk, 0, nil, func(finish func()) {
 			jobs++
 			d.After(200*time.Millisecond, finish)
 		})

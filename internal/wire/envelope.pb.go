@@ -192,6 +192,7 @@ type Envelope struct {
 	//	*Envelope_CrashVector
 	//	*Envelope_Cancel
 	//	*Envelope_Detour
+	//	*Envelope_Missed
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,6 +426,15 @@ func (x *Envelope) GetDetour() *Detour {
 	return nil
 }
 
+func (x *Envelope) GetMissed() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Missed); ok {
+			return x.Missed
+		}
+	}
+	return 0
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -490,6 +500,11 @@ type Envelope_Detour struct {
 	Detour *Detour `protobuf:"bytes,60,opt,name=detour,proto3,oneof"`
 }
 
+type Envelope_Missed struct {
+	// The sender has just missed the heartbeats of this node, so calls to its shards should try other replicas too.
+	Missed uint32 `protobuf:"varint,61,opt,name=missed,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_ReadIndex) isEnvelope_Body() {}
@@ -519,6 +534,8 @@ func (*Envelope_CrashVector) isEnvelope_Body() {}
 func (*Envelope_Cancel) isEnvelope_Body() {}
 
 func (*Envelope_Detour) isEnvelope_Body() {}
+
+func (*Envelope_Missed) isEnvelope_Body() {}
 
 // Detour goes from one node to another along a path of its own choosing. It is a frame's only envelope.
 type Detour struct {
@@ -1846,7 +1863,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"catalogEra\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06absent\x18d \x01(\bR\x06absent\x12\x16\n" +
-	"\x06stamps\x18e \x01(\fR\x06stamps\"\x98\t\n" +
+	"\x06stamps\x18e \x01(\fR\x06stamps\"\xb2\t\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1876,7 +1893,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\theartbeat\x18\f \x01(\v2\x1e.ledgerline.wire.PeerHeartbeatH\x00R\theartbeat\x12A\n" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
 	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancel\x121\n" +
-	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detourB\x06\n" +
+	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detour\x12\x18\n" +
+	"\x06missed\x18= \x01(\rH\x00R\x06missedB\x06\n" +
 	"\x04bodyB\n" +
 	"\n" +
 	"\b_account\"\xf8\x01\n" +
@@ -2183,6 +2201,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_CrashVector)(nil),
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Detour)(nil),
+		(*Envelope_Missed)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Write)(nil),

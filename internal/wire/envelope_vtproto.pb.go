@@ -217,6 +217,15 @@ func (m *Envelope_Detour) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_Missed) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_Missed)(nil)
+	}
+	r := new(Envelope_Missed)
+	r.Missed = m.Missed
+	return r
+}
+
 func (m *Detour) CloneVT() *Detour {
 	if m == nil {
 		return (*Detour)(nil)
@@ -1479,6 +1488,23 @@ func (this *Envelope_Detour) EqualVT(thatIface isEnvelope_Body) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Envelope_Missed) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_Missed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Missed != that.Missed {
+		return false
 	}
 	return true
 }
@@ -3711,6 +3737,20 @@ func (m *Envelope_Detour) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_Missed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_Missed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe8
+	return len(dAtA) - i, nil
+}
 func (m *Detour) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5753,6 +5793,15 @@ func (m *Envelope_Detour) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Envelope_Missed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.Missed))
+	return n
+}
 func (m *Detour) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7676,6 +7725,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Envelope_Detour{Detour: v}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missed", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Envelope_Missed{Missed: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

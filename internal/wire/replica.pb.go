@@ -2821,6 +2821,8 @@ type PeerHeartbeat struct {
 	Strained bool `protobuf:"varint,255,opt,name=strained,proto3" json:"strained,omitempty"`
 	// The sender has time to lead more, so a node that is behind may lend it leaderships.
 	AtEase bool `protobuf:"varint,316,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
+	// What each of the sender's lanes could lead. It is left out while none is late or has a limit.
+	Lanes []*LaneRoom `protobuf:"bytes,16,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	// The sender is far slower than its peers now, and wants no leadership until a while after.
 	Slow bool `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`
 	Sick bool `protobuf:"varint,12,opt,name=sick,proto3" json:"sick,omitempty"`
@@ -2941,6 +2943,13 @@ func (x *PeerHeartbeat) GetAtEase() bool {
 	return false
 }
 
+func (x *PeerHeartbeat) GetLanes() []*LaneRoom {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
 func (x *PeerHeartbeat) GetSlow() bool {
 	if x != nil {
 		return x.Slow
@@ -2972,6 +2981,61 @@ func (x *PeerHeartbeat) GetSentUs() uint64 {
 func (x *PeerHeartbeat) GetEchoUs() uint64 {
 	if x != nil {
 		return x.EchoUs
+	}
+	return 0
+}
+
+// LaneRoom is a leadership.Room.
+type LaneRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long work usually waits for the lane.
+	DelayMs uint32 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// How many more requests and commands a second it can lead, if it knows of a limit.
+	Load          *uint32 `protobuf:"varint,2,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneRoom) Reset() {
+	*x = LaneRoom{}
+	mi := &file_internal_wire_replica_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneRoom) ProtoMessage() {}
+
+func (x *LaneRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneRoom.ProtoReflect.Descriptor instead.
+func (*LaneRoom) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *LaneRoom) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *LaneRoom) GetLoad() uint32 {
+	if x != nil && x.Load != nil {
+		return *x.Load
 	}
 	return 0
 }
@@ -3239,7 +3303,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
 	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
-	"\treception\x18\x06 \x01(\x06R\treception\"\xa9\x03\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xda\x03\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -3252,12 +3316,17 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06behind\x18\n" +
 	" \x01(\bR\x06behind\x12\x1b\n" +
 	"\bstrained\x18\xff\x01 \x01(\bR\bstrained\x12\x18\n" +
-	"\aat_ease\x18\xbc\x02 \x01(\bR\x06atEase\x12\x12\n" +
+	"\aat_ease\x18\xbc\x02 \x01(\bR\x06atEase\x12/\n" +
+	"\x05lanes\x18\x10 \x03(\v2\x19.ledgerline.wire.LaneRoomR\x05lanes\x12\x12\n" +
 	"\x04slow\x18\v \x01(\bR\x04slow\x12\x12\n" +
 	"\x04sick\x18\f \x01(\bR\x04sick\x12\x14\n" +
 	"\x05usual\x18\r \x03(\x03R\x05usual\x12\x17\n" +
 	"\asent_us\x18\x05 \x01(\x04R\x06sentUs\x12\x17\n" +
-	"\aecho_us\x18\x06 \x01(\x04R\x06echoUsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\aecho_us\x18\x06 \x01(\x04R\x06echoUs\"G\n" +
+	"\bLaneRoom\x12\x19\n" +
+	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x17\n" +
+	"\x04load\x18\x02 \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
+	"\x05_loadB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_replica_proto_rawDescOnce sync.Once
@@ -3272,7 +3341,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(EscrowStep_Kind)(0),    // 0: ledgerline.wire.EscrowStep.Kind
 	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
@@ -3304,35 +3373,36 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*SnapshotBlock)(nil),   // 27: ledgerline.wire.SnapshotBlock
 	(*SnapshotAck)(nil),     // 28: ledgerline.wire.SnapshotAck
 	(*PeerHeartbeat)(nil),   // 29: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 30: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 31: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 32: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 33: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 34: ledgerline.v1.Disk.State
+	(*LaneRoom)(nil),        // 30: ledgerline.wire.LaneRoom
+	(*api.Member)(nil),      // 31: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 32: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 33: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 34: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 35: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	4,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	30, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	30, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	30, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	31, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	31, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	31, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
 	7,  // 5: ledgerline.wire.Group.restarts:type_name -> ledgerline.wire.Restart
 	22, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
 	7,  // 7: ledgerline.wire.Lineage.restarts:type_name -> ledgerline.wire.Restart
 	9,  // 8: ledgerline.wire.Lineage.informant:type_name -> ledgerline.wire.Informant
 	7,  // 9: ledgerline.wire.Lineage.told:type_name -> ledgerline.wire.Restart
 	8,  // 10: ledgerline.wire.Informant.lineage:type_name -> ledgerline.wire.Lineage
-	30, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	31, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
 	7,  // 12: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
 	6,  // 13: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	31, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	32, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	32, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	33, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	6,  // 16: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	22, // 17: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
 	7,  // 18: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
 	9,  // 19: ledgerline.wire.ReplicaMeta.informant:type_name -> ledgerline.wire.Informant
 	13, // 20: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	33, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	34, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
 	13, // 22: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
 	22, // 23: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
 	13, // 24: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
@@ -3345,28 +3415,29 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	0,  // 31: ledgerline.wire.EscrowStep.kind:type_name -> ledgerline.wire.EscrowStep.Kind
 	20, // 32: ledgerline.wire.EscrowStep.escrow:type_name -> ledgerline.wire.Escrow
 	22, // 33: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	33, // 34: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	34, // 34: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
 	8,  // 35: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
 	22, // 36: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
 	13, // 37: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
 	13, // 38: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
 	8,  // 39: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	33, // 40: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	34, // 40: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
 	22, // 41: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
 	6,  // 42: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
 	10, // 43: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
 	13, // 44: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	33, // 45: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	34, // 45: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
 	13, // 46: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
 	13, // 47: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
 	8,  // 48: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
 	27, // 49: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	34, // 50: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	35, // 50: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	30, // 51: ledgerline.wire.PeerHeartbeat.lanes:type_name -> ledgerline.wire.LaneRoom
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -3374,13 +3445,14 @@ func file_internal_wire_replica_proto_init() {
 	if File_internal_wire_replica_proto != nil {
 		return
 	}
+	file_internal_wire_replica_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

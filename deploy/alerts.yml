@@ -180,11 +180,11 @@ groups:
 
       # Only the catalog's leader shows these. A cluster that has never been backed up has no such series.
       - alert: LedgerlineBackupStale
-        expr: time() - max(ledgerline_backup_timestamp_seconds) > 26 * 3600 or (absent(ledgerline_backup_timestamp_seconds) and on() sum(ledgerline_table_rows) > 0)
+        expr: time() - max by (to) (ledgerline_backup_timestamp_seconds) > 26 * 3600 or (absent(ledgerline_backup_timestamp_seconds) and on() sum(ledgerline_table_rows) > 0)
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "No backup has a moment of the last 26 hours."
+          summary: "The backup {{ $labels.to }} has no moment of the last 26 hours."
           runbook: The backup is stale
 
       - alert: LedgerlineConsumerBehind

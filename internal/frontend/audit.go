@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // auditTimeout lets a node read all of its audit log.
@@ -29,11 +32,11 @@ type audited struct{ admin }
 
 func (a audited) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterReply, error) {
 	action, detail := describeAlter(req)
-	return record(ctx, a.Server, auth.Altered(req), action, detail, a.admin.Alter, req)
+	return recorded(ctx, a.Server, auth.Altered(req), action, detail, a.admin.Alter, req)
 }
 
 func (a audited) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
-	return record(ctx, a.Server, auth.AllTables, "give_up", asJSON(req), a.admin.GiveUp, req)
+	return recorded(ctx, a.Server, auth.AllTables, "give_up", asJSON(req), a.admin.GiveUp, req)
 }
 
 // Verify records only those steps of a repair that found something to mend, for there are thousands.
@@ -46,9 +49,9 @@ func (a audited) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Verif
 	return reply, err
 }
 
-// record makes a call that needs the admin right on a table. A caller who lacks that is only noted as
+// recorded makes a call that needs the admin right on a table. A caller who lacks that is only noted as
 // refused, so it cannot write to the log as fast as it likes. The call authorizes again.
-func record[Request, Reply any](ctx context.Context, s *Server, table, action, detail string,
+func recorded[Request, Reply any](ctx context.Context, s *Server, table, action, detail string,
 	call func(context.Context, Request) (*Reply, error), req Request,
 ) (*Reply, error) {
 	if _, _, err := s.authorizeRescue(ctx, table, api.Grant_ADMIN); err != nil {
@@ -85,7 +88,14 @@ func describeAlter(req *api.AlterRequest) (action, detail string) {
 	case field.Message() == nil:
 		return string(field.Name()), message.Get(field).String()
 	}
-	return string(field.Name()), asJSON(message.Get(field).Message().Interface())
+	detail = asJSON(message.Get(field).Message().Interface())
+	for _, index := range append(slices.Clone(req.GetCreateTable().GetIndexes()), req.GetCreateIndex()) {
+		// A where is a document, which protojson takes for plain bytes.
+		if where := record.Doc(index.GetDefinition().GetWhere()); len(where) > 0 && record.Check(where) == nil {
+			detail = strings.ReplaceAll(detail, `"`+base64.StdEncoding.EncodeToString(where)+`"`, where.String())
+		}
+	}
+	return string(field.Name()), detail
 }
 
 func asJSON(m proto.Message) string {

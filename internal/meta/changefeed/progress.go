@@ -11,6 +11,13 @@ import (
 // NoteInterval is how often a consumer that is reading says how far it is.
 const NoteInterval = 5 * time.Second
 
+// CaughtUp reports whether a consumer has got through a backlog between two lags. That is noted at once, since a job
+// that then ends would otherwise be shown as far behind as when it began.
+func CaughtUp(beforeMs, nowMs uint64) bool {
+	const currentMs = uint64(NoteInterval / time.Millisecond)
+	return beforeMs > currentMs && nowMs <= currentMs
+}
+
 // AsOf returns what consumers and backups have noted, with their lags at some time. A consumer's
 // stands as it was noted until the next note is overdue, and a backup's is its age.
 func AsOf(view *topology.View, noted []*api.Progress, now time.Time) (current []*api.Progress) {

@@ -14,10 +14,15 @@ import (
 // maxConsumers bounds an account's notes in one interval, whatever names it makes up.
 const maxConsumers = 256
 
-// consumers has when the catalog was last told of each named reader of a change feed.
+// consumers has what the catalog was last told of each named reader of a change feed.
 type consumers struct {
-	mu      sync.Mutex
-	notedAt map[consumer]time.Time
+	mu    sync.Mutex
+	noted map[consumer]note
+}
+
+type note struct {
+	at    time.Time
+	lagMs uint64
 }
 
 // consumer has the account, so that no caller keeps the notes of another from being sent.
@@ -26,15 +31,19 @@ type consumer struct {
 	table, name string
 }
 
-func (c *consumers) due(key consumer, now time.Time) bool {
+func (c *consumers) due(key consumer, lagMs uint64, now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now.Sub(c.notedAt[key]) < changefeed.NoteInterval {
-		return false
+	if last := c.noted[key]; now.Sub(last.at) < changefeed.NoteInterval {
+		caughtUp := changefeed.CaughtUp(last.lagMs, lagMs)
+		if caughtUp {
+			c.noted[key] = note{now, lagMs}
+		}
+		return caughtUp
 	}
-	maps.DeleteFunc(c.notedAt, func(_ consumer, at time.Time) bool { return now.Sub(at) >= changefeed.NoteInterval })
+	maps.DeleteFunc(c.noted, func(_ consumer, n note) bool { return now.Sub(n.at) >= changefeed.NoteInterval })
 	own := 0
-	for other := range c.notedAt {
+	for other := range c.noted {
 		if other.account == key.account {
 			own++
 		}
@@ -42,17 +51,17 @@ func (c *consumers) due(key consumer, now time.Time) bool {
 	if own == maxConsumers {
 		return false
 	}
-	if c.notedAt == nil {
-		c.notedAt = map[consumer]time.Time{}
+	if c.noted == nil {
+		c.noted = map[consumer]note{}
 	}
-	c.notedAt[key] = now
+	c.noted[key] = note{now, lagMs}
 	return true
 }
 
 // noteConsumer never holds a reader up: the next note makes up for one that is lost.
 func (d *Dispatcher) noteConsumer(ctx context.Context, req *api.ChangesRequest, lagMs uint64) {
 	account := quota.FromContext(ctx)
-	if req.Consumer == "" || !d.consumers.due(consumer{account, req.Table, req.Consumer}, time.Now()) {
+	if req.Consumer == "" || !d.consumers.due(consumer{account, req.Table, req.Consumer}, lagMs, time.Now()) {
 		return
 	}
 	progress := &api.Progress{Table: req.Table, Name: req.Consumer, LagMs: lagMs}

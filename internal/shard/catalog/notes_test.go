@@ -70,4 +70,11 @@ func TestOneReaderCannotHideAnothersLag(t *testing.T) {
 	note(2, "billing", 3)
 	want("billing", 3)
 	want("billing@second", 0)
+
+	// A job that reads a backlog and ends says both within a second.
+	note(2, "nightly", 60_000)
+	r := shard.NewRequest(&wire.Request{Account: 2}, shard.Address{}, w.now+time.Minute, func(*wire.Reply) {})
+	l.noteProgress(r, &api.Progress{Table: "orders", Name: "nightly", LagMs: 5})
+	w.run(time.Second)
+	want("nightly", 5)
 }

@@ -81,7 +81,8 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 	for _, old := range l.noted {
 		switch silent := now.Sub(time.UnixMilli(old.HeardMs)); {
 		case old.Table == p.Table && old.Name == p.Name:
-			if p.Table != "" && silent.Abs() < changefeed.NoteInterval/2 { // It reads through several nodes, and each has said so.
+			if p.Table != "" && silent.Abs() < changefeed.NoteInterval/2 && !changefeed.CaughtUp(old.LagMs, p.LagMs) {
+				// It reads through several nodes, and each has said so.
 				answer(r, &wire.CatalogReply{})
 				return
 			}

@@ -785,6 +785,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Load = m.Load
 	r.Child = m.Child
 	r.Inherited = m.Inherited
+	r.LeasesEnded = m.LeasesEnded
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -2282,6 +2283,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 		return false
 	}
 	if !this.TieBreak.EqualVT(that.TieBreak) {
+		return false
+	}
+	if this.LeasesEnded != that.LeasesEnded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4497,6 +4501,13 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeasesEnded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeasesEnded))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.TieBreak != nil {
 		size, err := m.TieBreak.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5840,6 +5851,9 @@ func (m *Shard) SizeVT() (n int) {
 	if m.TieBreak != nil {
 		l = m.TieBreak.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LeasesEnded != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeasesEnded))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11756,6 +11770,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesEnded", wireType)
+			}
+			m.LeasesEnded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeasesEnded |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

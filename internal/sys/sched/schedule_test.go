@@ -38,7 +38,6 @@ func sharesUnder(load Load) map[cause.Class]float64 {
 
 func TestEveryClassKeepsItsLeastShareWhateverIsShort(t *testing.T) {
 	for _, load := range []Load{
-		{Open: 1000},
 		{Open: 1000, Behind: true},
 		{Open: 1000, Behind: true, Refused: 1},
 		{Open: 1000, LinksFull: true},

@@ -4,6 +4,10 @@
 // first, writes get the rest, and backfills wait. The quota follows what the lane can do, not what
 // it is offered, so refusals end as soon as the load falls. A refusal costs next to nothing.
 // Work from peers was admitted elsewhere, and is never refused.
+//
+// A lane that falls behind under a load that it has lately carried is far more patient. Its clients are not the cause, and
+// what is, such as a failover or a slow machine, soon passes or has the lane's shards handed over. Longer turns also cost
+// less for each request, so a queue that stands need not grow. journal/cluster/one-scheduler.md has the measurements.
 package admission
 
 import (
@@ -34,6 +38,10 @@ const (
 	overloadTicks = 4
 	// After a failover a lane has this long to work off the requests that have waited, but only once in burstInterval.
 	burstTime, burstInterval = 2 * time.Second, 10 * time.Second
+	// A load is familiar up to this many times what the lane has lately carried without a queue. Each tick has this weight in that.
+	familiarFactor, carriedWeight = 1.5, 0.02
+	// Under such a load a quota is set once work has waited so many times shedAfter for the burstTime, or at once at the second.
+	familiarWait, hopelessDelay = 8, time.Second
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
@@ -67,8 +75,11 @@ type Controller struct {
 	overdue float64
 	// helpless counts those beyond the leeway although no write was taken.
 	helpless float64
-	quota    float64 // infinite while the lane keeps up
-	tickedAt time.Duration
+	// carried is how many requests a tick it has lately served without a queue. It was last short of familiarWait at bearableAt.
+	carried    float64
+	bearableAt time.Duration
+	quota      float64 // infinite while the lane keeps up
+	tickedAt   time.Duration
 	// No quota is set before burstUntil, and no other burst is allowed for before nextBurst.
 	burstUntil, nextBurst time.Duration
 
@@ -106,6 +117,7 @@ func (d *demand) allow(quota, backlog float64) {
 func (c *Controller) ExpectBurst(now time.Duration) {
 	if now >= c.nextBurst {
 		c.burstUntil, c.nextBurst = now+burstTime, now+burstInterval
+		c.carried *= familiarFactor // Its part of that peer's load is no doing of its clients either.
 	}
 }
 
@@ -148,6 +160,10 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	if delay < target {
 		c.overdue = 0
 	}
+	patient := c.bears(now, delay, offered) || now < c.burstUntil
+	if c.familiar(offered) {
+		target = c.shedAfter * leeway
+	}
 	shedsLookups := c.lookups.refused.Load() > 0
 	lookupDelay, lookupQueue := c.shedAfter*leeway, float64(lookupsQueued)
 	if c.lookupsAreLight && !shedsLookups {
@@ -159,7 +175,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	}
 
 	switch {
-	case math.IsInf(c.quota, 1) && (c.overdue < overloadTicks || now < c.burstUntil):
+	case math.IsInf(c.quota, 1) && (c.overdue < overloadTicks || patient):
 	case delay < target, delay < c.shedAfter*leeway && shedsLookups:
 		c.quota += c.quota*growth + 1
 		if c.quota >= ample*offered {
@@ -175,6 +191,19 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.quota = max(c.quota, c.lookups.offered/10)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
+}
+
+func (c *Controller) familiar(offered float64) bool { return offered < familiarFactor*c.carried }
+
+// bears takes a tick, and reports whether the load is familiar and its delay has yet to become unbearable.
+func (c *Controller) bears(now, delay time.Duration, offered float64) bool {
+	if c.overdue == 0 && math.IsInf(c.quota, 1) {
+		c.carried += (offered - c.carried) * carriedWeight
+	}
+	if delay < familiarWait*c.shedAfter {
+		c.bearableAt = now
+	}
+	return c.familiar(offered) && now-c.bearableAt < burstTime && delay < hopelessDelay
 }
 
 // Refusing reports whether any writes are being refused.

@@ -219,3 +219,52 @@ func TestOnASlowNetworkWorkMayWaitLongerButNotWithoutBound(t *testing.T) {
 		}
 	}
 }
+
+// accustomed returns a lane that has carried 500 lookups and 500 writes a tick for ten seconds.
+func accustomed() *crowd {
+	c := newCrowd()
+	c.offer(200, 500, always(0))
+	return c
+}
+
+func TestAFamiliarLoadIsRefusedOnlyOnceItsDelayIsLongAndLasts(t *testing.T) {
+	const second = int(time.Second / shard.TickInterval)
+	for name, lane := range map[string]struct {
+		ticks, each int
+		delay       time.Duration
+		refuses     bool
+	}{
+		"a queue stands":                  {60 * second, 600, 40 * time.Millisecond, false},
+		"it is slow until it hands over":  {second * 3 / 2, 500, 500 * time.Millisecond, false},
+		"it stays slow":                   {3 * second, 500, 100 * time.Millisecond, true},
+		"it all but stands still":         {second / 2, 500, time.Second, true},
+		"the clients have doubled theirs": {second, 1000, 10 * time.Millisecond, true},
+	} {
+		c := accustomed()
+		if c.offer(lane.ticks, lane.each, always(lane.delay)); c.writes < lane.each != lane.refuses {
+			t.Errorf("where %s, it takes %d writes of %d", name, c.writes, lane.each)
+		}
+	}
+}
+
+func TestTheLoadOfALostPeerIsFamiliar(t *testing.T) {
+	c := accustomed()
+	c.ExpectBurst(c.now)
+	if c.offer(1000, 900, always(2*DefaultShedAfter)); c.writes < 900 {
+		t.Errorf("it takes %d writes of 900", c.writes)
+	}
+}
+
+func TestALaneThatHasBecomeSlowShedsItsExcessAndNoMore(t *testing.T) {
+	c, lane, served := accustomed(), beyond(800), 0
+	c.offer(200, 500, lane)
+	for range 200 {
+		if c.offer(1, 500, lane); c.lookups < 500 {
+			t.Fatal("lookups are refused")
+		}
+		served += c.lookups + c.writes
+	}
+	if served < 200*720 || served > 200*810 {
+		t.Errorf("%d are served in a tick, of a capacity of 800", served/200)
+	}
+}

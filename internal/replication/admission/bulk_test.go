@@ -1,14 +1,12 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // workClock moves only by the work that a lane does, or while that is idle.
@@ -77,13 +75,10 @@ func TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry(t *testing.T) {
 		t.Fatalf("%d writes were refused without any bulk work", refused)
 	}
 	for name, bulk := range map[string]cause.Class{"a build": cause.Bulk, "resharding": cause.Copy} {
-		if refused, jobs := refusalsBeside(easy, bulk); refused > 0 || jobs == 0 {
-			t.Errorf("at an easy load %s ran %d jobs, and had %d writes refused", name, jobs, refused)
+		for _, load := range []float64{easy, 0.8, 0.9, busy} {
+			if refused, jobs := refusalsBeside(load, bulk); refused > 0 || jobs == 0 {
+				t.Errorf("at a load of %v, %s ran %d jobs, and had %d writes refused", load, name, jobs, refused)
+			}
 		}
-		var broken error
-		if refused, _ := refusalsBeside(busy, bulk); refused > 0 {
-			broken = fmt.Errorf("%s had %d writes refused", name, refused)
-		}
-		xfail.Known(t, "builds and resharding can make calls fail", broken)
 	}
 }

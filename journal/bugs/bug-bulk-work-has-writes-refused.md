@@ -1,14 +1,16 @@
-# Builds and resharding have writes refused on a busy lane (open)
+# Builds and resharding have writes refused on a busy lane
 
 **Who found it.** The benchmarks of [builds](../indexes/backfill.md) and [resharding](../cluster/resharding-pace.md).
 
 **Cause.** Bulk work keeps a least share of a lane, so that it ends under any load: a 25th for a build, and an eighth for resharding.
 A build also begins with up to a quarter. If clients leave less, a queue stands, and admission refuses them.
 
-**Test.** `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` is expected to fail. It joins a real lane and its controller on a clock that work moves.
+**Test.** `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` joins a real lane and its controller on a clock that work moves.
 Its jobs spend all their time on the lane, where real ones also wait, so the loads below are not those of a real node.
 
-**What we tried.** Both kinds fell to a 25th whenever the lane had a standing delay of 0.6 ms. These are the writes refused in 20 s:
+**Fix.** [Patience with a familiar load](../cluster/one-scheduler.md#when-a-lane-refuses), which gives bulk work the time to fall to its least share.
+
+**What we tried before.** Both kinds fell to a 25th whenever the lane had a standing delay of 0.6 ms. These are the writes refused in 20 s:
 
 | Clients' load | No bulk work | A build | With that | Resharding | With that |
 |--:|--:|--:|--:|--:|--:|

@@ -14,3 +14,31 @@ Three switches could stop them. With level 0 one past its threshold on an idle n
 - **The usual shares are the old formulas,** whose measurements are in [backfill](../indexes/backfill.md) and [resharding-pace](resharding-pace.md). One formula for all
   would give a split a build's pace, which took the lookups' p99 to 3.8 times the calm one.
 - **An overloaded lane gave a split a quarter,** which could by itself keep the refusals going. It now gets half of the part of the writes that is refused, up to a quarter.
+- **A new replica's disk work** is a row too, with its old rule. So are the places at the disk that lookups and writes have.
+
+## When a lane refuses
+
+Most failed calls of the [worst hour](worst-hour-on-one-machine.md) were writes that a lane refused 0.2 to 0.8 s after it had fallen behind, and then until its standing delay was under 2 ms.
+That rule was made for clients that double their load. But here they sent what they always had, and the cause was a slow CPU that would soon lose its shards, or a lost peer's load.
+
+A lane now remembers the rate that it has lately carried without a queue. Up to 1.5 times that, and 2.25 after a peer's loss, it refuses only once it has been 64 ms behind for 2 s, or a second behind, and then steers to 32 ms.
+Beyond that rate the old rule holds. Bulk work falls to its least share at the first standing queue.
+
+- Patience for every load was rejected without a trial. The [old rule of overload](overload.md) that let queues grow had several times the lookups' p99.
+- So was a queue in which the excess waits. Long turns are cheaper for each write, so the lane's own queue does the same and carries more.
+
+Writes refused in 20 s by `refusalsBeside`, and the jobs that ran. The earlier figures are from [the bug's entry](../bugs/bug-bulk-work-has-writes-refused.md).
+
+| Clients' load | Beside a build, before | Now | Its jobs, before and now | Beside resharding, before | Now | Its jobs |
+|--:|--:|--:|--:|--:|--:|--:|
+| 50% | 0 | 0 | 1,977; 1,175 | 0 | 0 | 505; 505 |
+| 90% | 981 | 0 | 349; 382 | 13,181 | 0 | 530; 371 |
+| 94% | 6,222 | 0 | 284; 235 | 24,152 | 0 | 482; 228 |
+| 98% | 16,845 | 4,883 | 249; 136 | 37,749 | 7,699 | 458; 162 |
+
+At 98% the least share does not fit. At 120% a split ran 155 jobs for 462.
+
+## Priority
+
+The syncer, and the threads that read for requests, get the short time slice of a loop and five steps of priority where the process may have those. Scans, checksums and copies use another pool of threads, without.
+A trial on large data, in which all work off the lanes had it, took the lookups' tail from 16 to 28 ms (five runs) to 15 and 16.

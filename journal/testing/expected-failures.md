@@ -73,7 +73,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores |
 | Nodes fall sick in turn | `TestAShardThatSlowsEveryLeaderStaysWhereItIs` | |
 | A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
-| Builds and resharding fail requests | `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry` | |
 | A node with slow reads leads on | `TestANodeWhoseReadsTakeASecondStopsLeading` | |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |

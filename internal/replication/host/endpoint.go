@@ -95,6 +95,7 @@ func newEndpoint(h *Host, lane int, owner sched.Owner) *endpoint {
 	loop, network := h.loopOf(lane)
 	p.number, p.network = len(h.endpoints), network
 	p.lane = loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
+	p.lane.OffloadRead = h.offloadRead
 	p.caller = shardrpc.New(p.lane, p)
 	h.endpoints = append(h.endpoints, p)
 	return p

@@ -104,15 +104,13 @@ func TestQueuesForgetRequestsThatHaveEnded(t *testing.T) {
 	for _, ended := range []bool{true, false} {
 		req := shard.NewRequest(&wire.Request{Op: &wire.Request_Write{Write: &api.WriteRequest{}}}, shard.Address{}, time.Hour, func(*wire.Reply) {})
 		r.term.Barrier(req, func() {})
-		if r.set.prefetcher.others.waiting = append(r.set.prefetcher.others.waiting, prefetch{req: req}); ended {
+		if ended {
 			req.Reply(&wire.Reply{})
 		}
 	}
 	r.term.tickRounds(0)
-	r.set.replicas = nil // Only the set's own work is wanted of its tick.
-	r.set.Tick()
-	if barriers, prefetches := len(r.term.rounds.waiting), len(r.set.prefetcher.others.waiting); barriers != 1 || prefetches != 1 {
-		t.Errorf("for one open request %d barriers and %d prefetches wait", barriers, prefetches)
+	if barriers := len(r.term.rounds.waiting); barriers != 1 {
+		t.Errorf("for one open request %d barriers wait", barriers)
 	}
 }
 

@@ -197,7 +197,7 @@ func (s *Sender) readAhead(tr *transfer) {
 	}
 	tr.reading = true
 	var chunks []*outgoing
-	s.site.offload(&s.site.reads, func() {
+	s.site.offload(sending, func() {
 		for last := false; !last && len(chunks) < window/2; last = tr.next == nil {
 			chunks = append(chunks, s.read(tr))
 		}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
 
@@ -36,10 +37,6 @@ const (
 	maxQueueing = 25 * time.Millisecond
 	// Either side ends a transfer after this long a silence.
 	chunkTimeout = 10 * time.Second
-	// A shard that lacks a replica is more urgent than a build. So its disk work rests only once the lane's standing delay passes
-	// this, which is still below where writes are refused. It rests maxRest times as long as it works at most, for it must outrun the shard's writes.
-	tolerableDelay = time.Millisecond
-	maxRest        = 3
 )
 
 // Site is what the senders and receivers of one lane share.
@@ -57,8 +54,7 @@ type Site struct {
 	// HasRoom reports whether the disk may take another chunk.
 	HasRoom func() bool
 
-	transfers     []api.NodeID // where each goes
-	reads, writes line
+	transfers []api.NodeID // where each goes
 }
 
 // Busy reports whether the lane sends as many snapshots as it may.
@@ -69,33 +65,16 @@ func (s *Site) BusyFor(node api.NodeID) bool {
 	return s.Busy() || len(s.transfers) >= usualTransfers && slices.Contains(s.transfers, node)
 }
 
-// line is disk work that is done one piece at a time, so that a rebuild of many shards takes one core for
-// each lane, and not all that there are. A transfer has one piece in it at most. The first is under way.
-type line []piece
-
-type piece struct{ work, done func() }
+// A lane does its disk work for snapshots one piece at a time in each direction, so that a rebuild of many shards takes
+// a core or two for each lane, and not all that there are. A transfer has one piece queued at most.
+const sending, receiving = 1, 2
 
 // offload runs work off the lane when its turn comes, and then done on it.
-func (s *Site) offload(l *line, work, done func()) {
-	if *l = append(*l, piece{work, done}); len(*l) == 1 {
-		s.startFirst(l)
-	}
-}
-
-func (s *Site) startFirst(l *line) {
-	first, began := (*l)[0], s.Lane.Now()
-	next := func() {
-		if *l = slices.Delete(*l, 0, 1); len(*l) > 0 {
-			s.startFirst(l)
-		}
-	}
-	s.Lane.Offload(first.work, func() {
-		excess := min(float64(s.Lane.StandingDelay()-tolerableDelay)/float64(tolerableDelay), maxRest)
-		rest := min(time.Duration(float64(s.Lane.Now()-began)*excess), chunkTimeout/100)
-		if first.done(); rest > 0 {
-			s.Lane.After(rest, next)
-		} else {
-			next()
-		}
+func (s *Site) offload(direction uint64, work, done func()) {
+	s.Lane.Schedule(cause.Replication, direction, nil, func(finish func()) {
+		s.Lane.Offload(work, func() {
+			finish()
+			done()
+		})
 	})
 }

@@ -60,6 +60,19 @@ func Pin(cpu int) error {
 	return unix.SchedSetaffinity(0, setOf([]int{cpu}))
 }
 
+// Hurry gives the calling goroutine a thread of its own, which goes ahead of compactions and the collector when it wakes.
+// It is for threads that work briefly while a request waits. The thread ends with the goroutine, unless that calls release.
+func Hurry() (release func()) {
+	runtime.LockOSThread()
+	lower := raisePriority(unix.Gettid())
+	setSlice(shortSlice)
+	return func() {
+		setSlice(0)
+		lower()
+		runtime.UnlockOSThread()
+	}
+}
+
 // confine divides the usable CPUs into so many equal parts, and keeps the calling goroutine on the part with some
 // number, until it calls release. Goroutines with different numbers then never wait for each other's CPU. That is
 // also safe if other processes use the same CPUs, since every CPU is in some part. With too few CPUs it does nothing.
@@ -99,10 +112,16 @@ func setSlice(slice time.Duration) {
 // confinedFrom is the CPUs that were last divided.
 var confinedFrom atomic.Pointer[unix.CPUSet]
 
-// BeforeExec gives the calling thread all CPUs back, if it was confined. The next program would inherit only its part.
+// firstAttr is how the process was scheduled at its start.
+var firstAttr, _ = unix.SchedGetAttr(0, 0)
+
+// BeforeExec undoes what has been done to the calling thread, since the next program would inherit its CPUs and its priority.
 func BeforeExec() {
+	if firstAttr != nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), int(firstAttr.Nice))
+	}
+	setSlice(0)
 	if whole := confinedFrom.Load(); whole != nil {
-		setSlice(0)
 		_ = unix.SchedSetaffinity(0, whole)
 	}
 }

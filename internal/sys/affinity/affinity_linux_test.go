@@ -125,3 +125,28 @@ func TestAThreadGetsItsPriorityBack(t *testing.T) {
 		t.Errorf("its priority went from %d to %d, and then to %d", before, raised, priority())
 	}
 }
+
+func TestAHurriedThreadPassesItsPriorityToNoLaterWork(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	nice := func() int32 {
+		attr, err := unix.SchedGetAttr(0, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return attr.Nice
+	}
+	before := nice()
+	release := Hurry()
+	if nice() == before {
+		release()
+		t.Skip("this process may not raise its priority")
+	}
+	if release(); nice() != before {
+		t.Errorf("after its release the thread's nice value is %d, want %d", nice(), before)
+	}
+	defer Hurry()()
+	if BeforeExec(); nice() != before {
+		t.Errorf("the next program's nice value would be %d, want %d", nice(), before)
+	}
+}

@@ -13,6 +13,9 @@ func Keep([]int) error { return errors.ErrUnsupported }
 // Pin always fails here.
 func Pin(int) error { return errors.ErrUnsupported }
 
+// Hurry does nothing here.
+func Hurry() (release func()) { return func() {} }
+
 // confine does nothing here.
 func confine(_, _ int) (release func()) { return func() {} }
 

@@ -9,14 +9,16 @@ import (
 // All work belongs to a class, and one table says what each class gets. No class is ever stopped: whatever is short,
 // it keeps its least share. journal/cluster/one-scheduler.md has the reasons.
 //
-// Replication is not in the table, since it was admitted at its source and is never held back. Ordinary lookups and
-// writes run at once, within their time in a turn (share.go). All else is a job that waits for Schedule.
+// Raft's messages and the indexes' changes were admitted at their source, and are never held back. Ordinary lookups and writes
+// run at once, within their time in a turn (share.go) and their places at the disk (reads.go). All else is a job that waits for Schedule.
 
 // class is the rules for one class. A share is the part of the time in which a job is under way. That includes the job's
 // waits for disks and other nodes, so the pace falls when any of those is busy. Beyond 1, a job may have more under way.
 type class struct {
 	// turnTime is what its requests may take at once, before accounts take turns.
 	turnTime time.Duration
+	// readsAtOnce of its requests may be reading from the disk. Each takes a thread.
+	readsAtOnce int
 	// usual returns its share while nothing is short. It gets the least while the lane is behind.
 	usual func(l *Lane, account uint64) float64
 	least float64
@@ -28,8 +30,10 @@ type class struct {
 	idleJobs int
 	// longestRest bounds the pause after a job. One that would earn more has mostly waited for others.
 	longestRest time.Duration
-	// perAccount gives each account a queue of its own, where a job that waits for others loses its place after accountPatience.
+	// perAccount gives each account a queue of its own. Its usual share then always holds.
 	perAccount bool
+	// patience, unless 0, is when a job loses its place, so that one which waits for another shard does not hold up the rest.
+	patience time.Duration
 }
 
 const (
@@ -41,13 +45,19 @@ const (
 	// IdleShare is what bulk work gets while the lane has next to no clients.
 	IdleShare = 3
 
-	maxRest         = 2 * time.Second
-	accountPatience = 20 * time.Millisecond
+	maxRest = 2 * time.Second
 )
 
 var classes = [...]class{
-	cause.Lookup:      {turnTime: 2 * time.Millisecond, usual: (*Lane).whileAlone, least: LeastShare, idleJobs: 1, longestRest: maxRest, perAccount: true},
-	cause.Write:       {turnTime: 4 * time.Millisecond, usual: (*Lane).whileAlone, least: LeastShare, idleJobs: 1, longestRest: maxRest, perAccount: true},
+	cause.Lookup: {
+		turnTime: 2 * time.Millisecond, readsAtOnce: 16,
+		usual: (*Lane).whileAlone, least: LeastShare, idleJobs: 1, longestRest: maxRest, perAccount: true, patience: 20 * time.Millisecond,
+	},
+	cause.Write: {
+		turnTime: 4 * time.Millisecond, readsAtOnce: 16,
+		usual: (*Lane).whileAlone, least: LeastShare, idleJobs: 1, longestRest: maxRest, perAccount: true, patience: 20 * time.Millisecond,
+	},
+	cause.Replication: {usual: (*Lane).forReplicas, least: 1.0 / 4, idleJobs: 1, longestRest: 100 * time.Millisecond, perAccount: true},
 	cause.Copy:        {usual: (*Lane).forCopies, least: LeastShare, overloaded: OverloadedShare, writes: true, idleJobs: 1, longestRest: maxRest},
 	cause.Bulk:        {usual: (*Lane).whatClientsBear, least: LeastShare, writes: true, idleJobs: IdleShare, longestRest: time.Second},
 	cause.Export:      {usual: (*Lane).whatClientsBear, least: LeastShare, idleJobs: IdleShare, longestRest: time.Second},
@@ -66,7 +76,7 @@ func (l *Lane) shareOf(of cause.Class, account uint64) (float64, cause.Shortage)
 	usual := max(c.usual(l, account), c.least)
 	switch {
 	case c.perAccount:
-		return usual, cause.FairShare // A caller that is alone gains nothing by resting, and admission bounds it.
+		return usual, cause.FairShare
 	case c.writes && l.load.EngineBehind:
 		return c.least, cause.EngineBehind
 	case l.load.LinksFull:
@@ -87,6 +97,13 @@ func (l *Lane) leftOver(uint64) float64 { return IdleShare / max(l.open, 1) }
 func (l *Lane) whatClientsBear(uint64) float64 {
 	l.allowance.usedUntil = l.Now() + bulkEndsAfter
 	return max(l.leftOver(0), l.allowance.share)
+}
+
+// forReplicas is for the copies that new replicas get. A shard that lacks one is more urgent than a build, and the copy must
+// outrun its writes. So it rests only once a queue stands on the lane, though still before writes are refused.
+func (l *Lane) forReplicas(uint64) float64 {
+	const tolerable = time.Millisecond
+	return float64(tolerable) / float64(max(l.lastStanding, tolerable))
 }
 
 func (l *Lane) forCopies(uint64) float64 {

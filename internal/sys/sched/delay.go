@@ -53,9 +53,6 @@ func (l *Lane) MeasureDelay() (average, standing time.Duration) {
 	return average, l.lastStanding
 }
 
-// StandingDelay returns the second result that MeasureDelay last did.
-func (l *Lane) StandingDelay() time.Duration { return l.lastStanding }
-
 // MeasureUrgent returns the part of the time since it was last called that has gone to urgent events.
 func (l *Lane) MeasureUrgent() float64 {
 	now := l.Now()

@@ -72,4 +72,5 @@ func (l *Lane) SetLoad(load Load) {
 	}
 	l.adjustAllowance()
 	l.tickJobs(passed)
+	l.dropEndedReads()
 }

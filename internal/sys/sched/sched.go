@@ -33,6 +33,8 @@ type Lane struct {
 	Clock
 	// Vital lets this lane take its turns in the middle of the long turns of others on its loop.
 	Vital bool
+	// OffloadRead runs the reads that requests wait for. It is the lane's ordinary offload, unless it is set before the first turn.
+	OffloadRead func(work func())
 
 	rand    *rand.Rand
 	offload func(work func())
@@ -56,6 +58,7 @@ type Lane struct {
 	clients
 	jobs      []*jobQueue
 	allowance allowance
+	diskReads [cause.Write + 1]readQueue
 	delays
 	causes cause.Counter
 }
@@ -69,7 +72,7 @@ type Owner interface {
 
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
-	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner}
+	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, OffloadRead: offload, owner: owner}
 	l.Reads = Share{lane: l, post: l.PostUrgent, limit: classes[cause.Lookup].turnTime, class: cause.Lookup}
 	l.Writes = Share{lane: l, post: l.Post, limit: classes[cause.Write].turnTime, class: cause.Write}
 	l.publishTimers()
@@ -111,14 +114,6 @@ func (l *Lane) Offload(work, done func()) {
 	l.offload(func() {
 		work()
 		l.Post(done)
-	})
-}
-
-// OffloadUrgent is Offload for a step of a lookup: done overtakes the lane's other events.
-func (l *Lane) OffloadUrgent(work, done func()) {
-	l.offload(func() {
-		work()
-		l.PostUrgent(done)
 	})
 }
 

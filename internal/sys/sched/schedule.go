@@ -65,8 +65,8 @@ func (l *Lane) startJob(q *jobQueue, job pacedJob) {
 		})
 	}
 	q.running++
-	if c.perAccount {
-		l.After(accountPatience, finish)
+	if c.patience > 0 {
+		l.After(c.patience, finish)
 	}
 	job.run(finish)
 }

@@ -89,9 +89,9 @@ func TestAnAccountsJobsTakeTurnsAndHoldUpNoOtherAccounts(t *testing.T) {
 	*ended = true
 	d.SetLoad(Load{})
 	expect("first", "other", "ended")
-	d.clock.now += accountPatience
+	d.clock.now += classes[cause.Lookup].patience
 	expect("first", "other", "ended", "second")
-	d.clock.now += accountPatience
+	d.clock.now += classes[cause.Lookup].patience
 	expect("first", "other", "ended", "second")
 	if d.SetLoad(Load{}); len(d.jobs) > 0 {
 		t.Errorf("%d queues are kept", len(d.jobs))

@@ -16,6 +16,8 @@ const maxIdle = 64
 // keeps for 10 ms at a time, and while the collector marks no other processor is idle enough to take it from there.
 type Pool struct {
 	crew *Crew
+	// prepare, unless nil, is called by each new goroutine.
+	prepare func()
 
 	mu      sync.Mutex
 	idle    []*worker
@@ -28,8 +30,8 @@ type worker struct {
 	work func()
 }
 
-// NewPool makes a pool that has no goroutine yet.
-func NewPool() *Pool { return &Pool{crew: New()} }
+// NewPool makes a pool that has no goroutine yet. Each new one calls prepare, unless that is nil.
+func NewPool(prepare func()) *Pool { return &Pool{crew: New(), prepare: prepare} }
 
 // Go never waits, but after Stop it does the work itself.
 func (p *Pool) Go(work func()) {
@@ -42,6 +44,9 @@ func (p *Pool) Go(work func()) {
 }
 
 func (p *Pool) run(w *worker) {
+	if p.prepare != nil {
+		p.prepare()
+	}
 	for w.work != nil {
 		w.work()
 		if w.work = nil; p.addIdle(w) {

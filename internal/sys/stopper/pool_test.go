@@ -9,7 +9,7 @@ import (
 // Each piece of work waits for all the others to have begun, so a pool that queued any would never end.
 func TestAPoolRunsAllWorkAtOnceAndStopWaitsForIt(t *testing.T) {
 	const pieces = 3 * maxIdle
-	pool := NewPool()
+	pool := NewPool(nil)
 	var done atomic.Int64
 	for range 2 {
 		var begun sync.WaitGroup

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -395,7 +396,8 @@ func (c *contest) orphanChild() {
 	if step == nil {
 		return
 	}
-	child := oneOf(c.schedule, step.Children...).Shard
+	hashes := oneOf(c.schedule, step.Children...)
+	child := hashes.Shard
 	early := c.copyDisks(c.holders(child))
 	lastCopies := c.replicasOn(step.Parents, early)
 	if !c.wait(10*time.Second, func() bool { return c.view.Shard(step.Parents[0].Shard) == nil }) {
@@ -407,13 +409,30 @@ func (c *contest) orphanChild() {
 	c.stats.Reshards.Disasters++
 	c.putBack(mixed)
 	c.bootAll(mixed)
-	if c.sleep(10 * time.Second); slices.Contains(c.orphans(c.reports()), child) {
+	c.sleep(10 * time.Second)
+	if orphans := c.orphans(c.reports()); slices.Contains(orphans, child) {
 		c.stats.Reshards.Orphans++
-		c.checkLastCopies(child, lastCopies)
+		// The child may itself have been split or merged before the later disks were copied. The parents are then
+		// no last copies, unless a shard that has taken its place lacks the records too.
+		for _, heir := range c.view.Table(c.view.Shard(child).Table).Ranges {
+			if slices.Contains(orphans, heir.Shard) && c.hasHashesOf(heir.Shard, step, hashes) {
+				c.checkLastCopies(heir.Shard, lastCopies)
+			}
+		}
 	}
 	c.putBack(later)
 	c.bootAll(later)
 	c.sleep(3 * time.Second)
+}
+
+// hasHashesOf reports whether a shard among its table's ranges has any hash of one of a step's children.
+func (w *world) hasHashesOf(id api.ShardID, step *api.ReshardStep, child *api.Range) bool {
+	last := step.Last
+	if next := slices.Index(step.Children, child) + 1; next < len(step.Children) {
+		last = step.Children[next].Start - 1
+	}
+	span := schema.SpanOf(w.view.Table(w.view.Shard(id).Table), id)
+	return span.First <= last && span.Last >= child.Start
 }
 
 type placedReplica struct {

@@ -2152,7 +2152,9 @@ type QueryRequest struct {
 	LookBackMs uint32 `protobuf:"varint,26,opt,name=look_back_ms,json=lookBackMs,proto3" json:"look_back_ms,omitempty"`
 	// The page goes on from its cursor even if a row has moved across that, instead of failing. It is off since the walk may then
 	// miss or repeat that row. Turn it on to page through a list whose order keeps changing. See journal/indexes/exact-walks.md.
-	Inexact       bool `protobuf:"varint,27,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	Inexact bool `protobuf:"varint,27,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	// With `count`: the numbers in these fields of the counted rows are added up too. Other values count as 0.
+	Sum           []string `protobuf:"bytes,60,rep,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2320,6 +2322,13 @@ func (x *QueryRequest) GetInexact() bool {
 	return false
 }
 
+func (x *QueryRequest) GetSum() []string {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 // Bound is one end of a range of the sort fields.
 type Bound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2395,7 +2404,9 @@ type QueryReply struct {
 	// By so much the shard's memory fell short of `look_back_ms`.
 	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
-	Inexact       bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	Inexact bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	// One for each field of `sum`: an exact decimal without an exponent, which may have more digits than a record's number.
+	Sums          []string `protobuf:"bytes,60,rep,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2498,6 +2509,13 @@ func (x *QueryReply) GetInexact() bool {
 		return x.Inexact
 	}
 	return false
+}
+
+func (x *QueryReply) GetSums() []string {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -3094,7 +3112,7 @@ const file_api_data_proto_rawDesc = "" +
 	"duplicates\x123\n" +
 	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowed\x12\x18\n" +
 	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
-	"\a_lag_ms\"\xa1\x04\n" +
+	"\a_lag_ms\"\xb3\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -3118,10 +3136,11 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05total\x18\x19 \x01(\bR\x05total\x12 \n" +
 	"\flook_back_ms\x18\x1a \x01(\rR\n" +
 	"lookBackMs\x12\x18\n" +
-	"\ainexact\x18\x1b \x01(\bR\ainexact\"=\n" +
+	"\ainexact\x18\x1b \x01(\bR\ainexact\x12\x10\n" +
+	"\x03sum\x18< \x03(\tR\x03sum\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xc4\x02\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xd8\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -3133,7 +3152,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
 	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursor\x12!\n" +
 	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x18\n" +
-	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
+	"\ainexact\x18\x19 \x01(\bR\ainexact\x12\x12\n" +
+	"\x04sums\x18< \x03(\tR\x04sumsB\t\n" +
 	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +

@@ -770,6 +770,11 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 		copy(tmpContainer, rhs)
 		r.Project = tmpContainer
 	}
+	if rhs := m.Sum; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Sum = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -832,6 +837,11 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	if rhs := m.LagMs; rhs != nil {
 		tmpVal := *rhs
 		r.LagMs = &tmpVal
+	}
+	if rhs := m.Sums; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Sums = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1993,6 +2003,15 @@ func (this *QueryRequest) EqualVT(that *QueryRequest) bool {
 	if this.Inexact != that.Inexact {
 		return false
 	}
+	if len(this.Sum) != len(that.Sum) {
+		return false
+	}
+	for i, vx := range this.Sum {
+		vy := that.Sum[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2069,6 +2088,15 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 	}
 	if this.Inexact != that.Inexact {
 		return false
+	}
+	if len(this.Sums) != len(that.Sums) {
+		return false
+	}
+	for i, vx := range this.Sums {
+		vy := that.Sums[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.PreviousCursor != that.PreviousCursor {
 		return false
@@ -4039,6 +4067,17 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Sum) > 0 {
+		for iNdEx := len(m.Sum) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Sum[iNdEx])
+			copy(dAtA[i:], m.Sum[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sum[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.Inexact {
 		i--
 		if m.Inexact {
@@ -4303,6 +4342,17 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0x9a
+	}
+	if len(m.Sums) > 0 {
+		for iNdEx := len(m.Sums) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Sums[iNdEx])
+			copy(dAtA[i:], m.Sums[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Sums[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.Inexact {
 		i--
@@ -5535,6 +5585,12 @@ func (m *QueryRequest) SizeVT() (n int) {
 	if m.Inexact {
 		n += 3
 	}
+	if len(m.Sum) > 0 {
+		for _, s := range m.Sum {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5596,6 +5652,12 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.Inexact {
 		n += 3
+	}
+	if len(m.Sums) > 0 {
+		for _, s := range m.Sums {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	l = len(m.PreviousCursor)
 	if l > 0 {
@@ -10624,6 +10686,42 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Inexact = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Sum = append(m.Sum, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11037,6 +11135,42 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Inexact = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sums", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Sums = append(m.Sums, stringValue)
+			iNdEx = postIndex
 		case 275:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCursor", wireType)

@@ -2705,6 +2705,8 @@ type TxnCommand struct {
 	Decision *TxnDecision `protobuf:"bytes,4,opt,name=decision,proto3" json:"decision,omitempty"`
 	// Decisions that every participant has applied.
 	Forget []*TxnID `protobuf:"bytes,5,rep,name=forget,proto3" json:"forget,omitempty"`
+	// The branch that is resolved has its moves recorded, even if it was prepared before data format 6.
+	RecordsMoves bool `protobuf:"varint,60,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	// The leader's timeline.
 	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2774,6 +2776,13 @@ func (x *TxnCommand) GetForget() []*TxnID {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *TxnCommand) GetRecordsMoves() bool {
+	if x != nil {
+		return x.RecordsMoves
+	}
+	return false
 }
 
 func (x *TxnCommand) GetTimeline() uint64 {
@@ -3121,14 +3130,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04Load\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\"\xb6\x02\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\"\xdb\x02\n" +
 	"\n" +
 	"TxnCommand\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\aprepare\x128\n" +
 	"\aresolve\x18\x02 \x01(\v2\x1e.ledgerline.wire.TxnResolutionR\aresolve\x122\n" +
 	"\x06commit\x18\x03 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\x06commit\x128\n" +
 	"\bdecision\x18\x04 \x01(\v2\x1c.ledgerline.wire.TxnDecisionR\bdecision\x12.\n" +
-	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12\x1a\n" +
+	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12#\n" +
+	"\rrecords_moves\x18< \x01(\bR\frecordsMoves\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x86\x02\n" +
 	"\tTxnBranch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x12'\n" +

@@ -1002,6 +1002,7 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Resolve = m.Resolve.CloneVT()
 	r.Commit = m.Commit.CloneVT()
 	r.Decision = m.Decision.CloneVT()
+	r.RecordsMoves = m.RecordsMoves
 	r.Timeline = m.Timeline
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TxnID, len(rhs))
@@ -2545,6 +2546,9 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 		}
 	}
 	if this.Timeline != that.Timeline {
+		return false
+	}
+	if this.RecordsMoves != that.RecordsMoves {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5338,6 +5342,18 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordsMoves {
+		i--
+		if m.RecordsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Timeline != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
@@ -6602,6 +6618,9 @@ func (m *TxnCommand) SizeVT() (n int) {
 	}
 	if m.Timeline != 0 {
 		n += 9
+	}
+	if m.RecordsMoves {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13286,6 +13305,26 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsMoves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -196,6 +196,15 @@ func (m *InspectReply) CloneVT() *InspectReply {
 		copy(tmpBytes, rhs)
 		r.Next = tmpBytes
 	}
+	if rhs := m.WrongTotals; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.WrongTotals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -439,6 +448,15 @@ func (this *InspectReply) EqualVT(that *InspectReply) bool {
 	}
 	if string(this.Next) != string(that.Next) {
 		return false
+	}
+	if len(this.WrongTotals) != len(that.WrongTotals) {
+		return false
+	}
+	for i, vx := range this.WrongTotals {
+		vy := that.WrongTotals[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -820,6 +838,17 @@ func (m *InspectReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WrongTotals) > 0 {
+		for iNdEx := len(m.WrongTotals) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WrongTotals[iNdEx])
+			copy(dAtA[i:], m.WrongTotals[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WrongTotals[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
 		copy(dAtA[i:], m.Next)
@@ -1040,6 +1069,12 @@ func (m *InspectReply) SizeVT() (n int) {
 	l = len(m.Next)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.WrongTotals) > 0 {
+		for _, b := range m.WrongTotals {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1960,6 +1995,37 @@ func (m *InspectReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Next = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrongTotals", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WrongTotals = append(m.WrongTotals, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

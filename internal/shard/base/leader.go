@@ -242,6 +242,9 @@ func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	if capture := c.Commit.GetCapture(); capture != nil {
 		capture.Timeline = l.newTimeline()
 	}
+	if l.hasFormat6() {
+		recordEarlierMoves(c)
+	}
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)
 	l.command = wire.Emptied(l.command)

@@ -45,7 +45,7 @@ func (l *leader) addLocalRows(c *wire.Commit, old []byte) *api.Error {
 			c.LocalPuts = append(c.LocalPuts, after)
 		}
 		if before != nil && after != nil && l.hasFormat6() {
-			c.LocalMoves = append(c.LocalMoves, &wire.Move{Local: uint32(at), From: before[2:], To: after[2:]})
+			c.LocalMoves = append(c.LocalMoves, localMove(before, after))
 		}
 	}
 	return nil

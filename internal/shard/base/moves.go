@@ -35,6 +35,45 @@ func (m *machine) recordMoves(c *wire.Commit) {
 	}
 }
 
+// recordEarlierMoves is for a command of data format 6, whose write may have been worked out or prepared at format 5.
+// An exact walk may have begun since then.
+func recordEarlierMoves(c *wire.BaseCommand) {
+	switch {
+	case c.Commit != nil:
+		recordMovesOf(c.Commit)
+	case c.Txn.GetCommit() != nil:
+		recordMovesOfBranch(c.Txn.Commit)
+	case c.Txn.GetResolve() != nil:
+		c.Txn.RecordsMoves = true
+	}
+}
+
+func recordMovesOfBranch(b *wire.TxnBranch) {
+	recordMovesOf(b.Change)
+	for _, part := range b.Parts {
+		recordMovesOf(part)
+	}
+}
+
+func recordMovesOf(c *wire.Commit) {
+	for _, e := range c.Mutations {
+		e.Recorded, e.Reorders = e.Recorded || e.Reorders, false
+	}
+	if len(c.LocalMoves) > 0 {
+		return
+	}
+	for _, from := range c.LocalDeletes {
+		if i := slices.IndexFunc(c.LocalPuts, func(to []byte) bool { return to[1] == from[1] }); i >= 0 {
+			c.LocalMoves = append(c.LocalMoves, localMove(from, c.LocalPuts[i]))
+		}
+	}
+}
+
+// localMove takes two results of localRow.
+func localMove(from, to []byte) *wire.Move {
+	return &wire.Move{Local: uint32(from[1]), From: from[2:], To: to[2:]}
+}
+
 // noteMoveAt follows a move that an index shard is to record.
 func (m *machine) noteMoveAt(indexShard api.ShardID) {
 	for _, b := range m.builds {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 )
 
@@ -167,6 +168,53 @@ func TestOnlyAMoveAcrossItsCursorEndsAWalk(t *testing.T) {
 			orders.query(rest).gets(c.want)
 		})
 	}
+}
+
+// keepAtFormat5 leaves a shard with the present catalog, as of before the data format rose.
+func (s *scenario) keepAtFormat5(sh *shardtest.Shard) {
+	sh.View = s.View().Apply(&api.Delta{Since: s.View().Version, Version: s.View().Version + 1})
+	sh.View.Cluster, sh.View.Format = s.View().Cluster, version.Format5
+}
+
+func TestAMoveAtASourceThatIsStillAtFormat5EndsAWalk(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.keepAtFormat5(s.home("cat"))
+	rest := orders.beginWalk()
+	orders.list(s.open("cat", 5).token()).succeeds()
+	orders.query(rest).gets(api.Error_CURSOR_EXPIRED)
+}
+
+// Only the source's own record of the move outlasts the rebuild.
+func TestAMoveThatWasWorkedOutAtFormat5AndCommitsAt6IsRecorded(t *testing.T) {
+	for _, home := range words("bob cat") {
+		t.Run("at the shard of "+home, func(t *testing.T) {
+			s := begin(t)
+			orders := s.ready(openOrders())
+			rest := orders.beginWalk()
+			s.keepAtFormat5(s.home("cat"))
+			held := s.Hold(map[string]steps{"bob": sent(resolution), "cat": sent(intent)}[home])
+			move := s.transact(home, 1, putOf("cat", `"merchant":1,"open":true,"at":5`), addOne("bob"))
+			held.Await()
+			s.home("cat").View = nil
+			held.Release()
+			move.succeeds()
+			orders.rebuild().finish().query(rest).gets(api.Error_CURSOR_EXPIRED)
+		})
+	}
+}
+
+func TestALocalMoveThatWasPreparedAtFormat5AndCommitsAt6IsRecorded(t *testing.T) {
+	s := begin(t, withLocalIndex)
+	s.write("cat", addOne("cat")).succeeds()
+	s.keepAtFormat5(s.home("cat"))
+	held := s.Hold(sent(resolution))
+	move := s.transact("bob", 1, addOne("cat"), addOne("bob"))
+	held.Await()
+	s.home("cat").View = nil
+	held.Release()
+	move.succeeds()
+	s.expect(s.home("cat").Stored('m') > 0, "the move is not on record")
 }
 
 func TestAMoveThatOnlyACheckOnReadSeesEndsAWalk(t *testing.T) {

@@ -242,7 +242,7 @@ func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	if capture := c.Commit.GetCapture(); capture != nil {
 		capture.Timeline = l.newTimeline()
 	}
-	if l.hasFormat6() {
+	if (c.Commit != nil || c.Txn != nil) && l.hasFormat6() {
 		recordEarlierMoves(c)
 	}
 	l.command = wire.Append(l.command[:0], c)

@@ -504,7 +504,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Python took a record for bytes](bug-python-takes-a-record-for-bytes.md)
 - [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)
 - [A node that had been paused spun on a timer](bug-paused-node-spins.md)
-- [Builds and resharding have writes refused on a busy lane (open)](bug-bulk-work-has-writes-refused.md)
+- [Builds and resharding have writes refused on a busy lane](bug-bulk-work-has-writes-refused.md)
 - [`disown` on a full disk, a doubt that came back, and Compose's `init`](bug-three-steps-of-an-operator.md)
 - [An index's scan cursor did not read back as it was written](bug-scan-cursor-forgets-its-format.md)
 - [Batches of middling records collapsed full links](bug-middling-writes-on-full-links.md)

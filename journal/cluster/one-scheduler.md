@@ -16,6 +16,10 @@ Three switches could stop them. With level 0 one past its threshold on an idle n
 - **An overloaded lane gave a split a quarter,** which could by itself keep the refusals going. It now gets half of the part of the writes that is refused, up to a quarter.
 - **A new replica's disk work** is a row too, with its old rule. So are the places at the disk that lookups and writes have.
 
+**What stays outside the table.** Large writes' turns (`sched/large.go`) bound bytes for the whole node, where a class's share is one lane's time: with a queue for each account,
+many accounts would each get a share, which is the rule that [turns replaced](large-neighbours.md). A parent's brake, a slow replica's pace and an index's back-pressure are flow control
+between a shard and one consumer. Each has its own bound on what a minority may cost a majority, and a shared type of credits would have kept all three rules.
+
 ## When a lane refuses
 
 Most failed calls of the [worst hour](worst-hour-on-one-machine.md) were writes that a lane refused 0.2 to 0.8 s after it had fallen behind, and then until its standing delay was under 2 ms.

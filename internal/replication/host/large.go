@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -42,7 +42,7 @@ func (w *worker) serveInTime(id api.ShardID, r *shard.Request) {
 
 // serveInTurn lets go of the request once that is served or refused, or the timers would keep its bytes alive.
 func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
-	turns, write := &w.host.largeWrites, &admission.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
+	turns, write := &w.host.largeWrites, &sched.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
 	since := w.lane.Now()
 	begin := func() {
 		if waiting := r; waiting != nil {
@@ -66,8 +66,8 @@ func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 }
 
 // endTurn ends a write's turn once the log has little left to sync, or at the latest at some time.
-func (w *worker) endTurn(write *admission.LargeWrite, latest time.Duration) {
-	if w.host.cfg.Logs.Backlog() >= admission.LargeWindowBytes && w.lane.Now() < latest {
+func (w *worker) endTurn(write *sched.LargeWrite, latest time.Duration) {
+	if w.host.cfg.Logs.Backlog() >= sched.LargeWindowBytes && w.lane.Now() < latest {
 		w.lane.After(logPoll, func() { w.endTurn(write, latest) })
 	} else {
 		w.host.largeWrites.End(write)
@@ -80,7 +80,7 @@ func (w *worker) mustTakeTurn(id api.ShardID, req *wire.Request) bool {
 	if write == nil {
 		return false
 	}
-	if len(write.Fields) < admission.LargeWriteBytes {
+	if len(write.Fields) < sched.LargeWriteBytes {
 		w.lastSmall.account.Store(req.Account)
 		w.lastSmall.shard.Store(uint64(id))
 		w.lastSmall.until.Store(int64(w.lane.Now() + sharedFor))

@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -104,7 +104,7 @@ func TestLargeWritesTakeTurnsBesideAnotherTenant(t *testing.T) {
 	began := false
 	s.now += turnAwaitsAnswer
 	s.settle()
-	if s.largeWrites.Add(&admission.LargeWrite{Begin: func() { began = true }}); !began {
+	if s.largeWrites.Add(&sched.LargeWrite{Begin: func() { began = true }}); !began {
 		t.Error("a write that was refused has kept its turn")
 	}
 }

@@ -46,3 +46,8 @@ At 98% the least share does not fit. At 120% a split ran 155 jobs for 462.
 
 The syncer, and the threads that read for requests, get the short time slice of a loop and five steps of priority where the process may have those. Scans, checksums and copies use another pool of threads, without.
 A trial on large data, in which all work off the lanes had it, took the lookups' tail from 16 to 28 ms (five runs) to 15 and 16.
+
+## One failure that we did not trace
+
+The script in which a replica is copied at 1 MB/s while its shard is written at 4 failed once in 11 runs after these changes, and in none of 10 before. Eight other scripts shared its four CPUs, and its logs were not kept.
+The copy started again six times, and writes were refused for about 20 s in all. That fits a paced try which ended at one stall of 3 s, and was followed by its [rest of two minutes](../bugs/bug-53-slow-rebuilds.md).

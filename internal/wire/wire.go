@@ -19,6 +19,9 @@ import (
 // SourceLeaseTime is how long the lease in a Feed lasts, from when its Fetch was sent.
 const SourceLeaseTime = 2 * time.Second
 
+// SourceLeaseWait is how long others wait for one to run out. It leaves the index shard's clock a quarter of slack.
+const SourceLeaseWait = SourceLeaseTime * 5 / 4
+
 // SubscriptionBytes is how much a source pushes to an index shard after each of its fetches.
 const SubscriptionBytes = 256 << 10
 

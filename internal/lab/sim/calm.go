@@ -184,5 +184,8 @@ func (m *machine) withoutSilenced(data []byte) []byte {
 	if m.silenced == 0 {
 		return data
 	}
-	return m.without(data, func(e *wire.Envelope) bool { return e.ToShard == m.silenced || e.FromShard == m.silenced })
+	towards := func(other api.ShardID) bool { return m.silencedFor == nil || slices.Contains(m.silencedFor, other) }
+	return m.without(data, func(e *wire.Envelope) bool {
+		return e.ToShard == m.silenced && towards(e.FromShard) || e.FromShard == m.silenced && towards(e.ToShard)
+	})
 }

@@ -95,6 +95,26 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 	}
 }
 
+// noteExtensions prolongs the last lease that each source had granted to a leader.
+func (w *watched) noteExtensions(ask *wire.ExtendLeases, reply *wire.CatalogReply, term api.Term, sent time.Duration) {
+	for _, source := range ask.GetSources() {
+		if reply == nil || slices.Contains(reply.Unextended, source) {
+			continue
+		}
+		var last grant
+		for _, g := range w.truth.granted {
+			if g.source == source && g.term == term && g.through >= last.through {
+				last = g
+			}
+		}
+		if last.source != 0 {
+			last.until = sent + wire.SourceLeaseTime
+			w.truth.granted = append(w.truth.granted, last)
+			w.process.stats.Extensions++
+		}
+	}
+}
+
 // noteRevealed takes a hidden change for shown once a feed lets an index shard show it.
 func (w *watched) noteRevealed(source api.ShardID, feed *wire.Feed) {
 	if len(w.truth.hides[source]) == 0 {

@@ -487,6 +487,13 @@ func (t watchedTerm) Call(to api.ShardID, req *wire.Request, timeout time.Durati
 	if fetch := req.GetFetch(); fetch != nil {
 		t.truth.terms[fetch.Leader] = t.Number()
 	}
+	if ask := req.GetCatalog().GetExtendLeases(); ask != nil {
+		term, sent, answer := t.Number(), t.process.now, done
+		done = func(reply *wire.Reply) {
+			t.noteExtensions(ask, reply.GetCatalog(), term, sent)
+			answer(reply)
+		}
+	}
 	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
 }
 

@@ -77,7 +77,7 @@
 //	aggregate/       carrying the refreshes between many index shards and many base shards in few calls
 //	summary.go       one answer for all the refreshes that bring no news
 //	lease.go         leave marks, and the source leases that promise them
-//	lapse.go         telling the next leader how soon those leases run out
+//	lapse.go, extension.go         telling the next leader how soon those leases run out
 //	invalidate.go    marks that follow their commit, and hiding the change until then
 //	wake.go          having index shards fetch that have stopped refreshing
 //	backfill/        scanning the records for new indexes (with backfills.go)

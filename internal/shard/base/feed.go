@@ -227,6 +227,9 @@ func (fd *feeder) subscribe(
 		if afterBarrier && fetch.WantsLease {
 			reply.Lease = l.lessor.grant(b, f, fetch.Leader, now)
 		}
+		if !fetch.WantsLease && b.usesMarks() && now >= f.grantsUntil() {
+			l.lessor.endExtensions(f) // It is falling behind, and its marks would only pile up.
+		}
 	}
 	return reply
 }
@@ -235,7 +238,7 @@ func (fd *feeder) feedOf(b *build, to api.ShardID) *feed {
 	l := fd.leader
 	f := fd.feeds[to]
 	if f == nil {
-		f = &feed{shard: to, build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait}}
+		f = &feed{shard: to, build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait, end: &l.lessor.end}}
 		fd.feeds[to] = f
 	}
 	return f

@@ -37,7 +37,7 @@ func (ls *lessor) inheritLapses() {
 		for _, b := range l.builds {
 			if topology.Has(b.Ranges, id) {
 				f := l.feeder.feedOf(b, id)
-				f.markUntil = l.electedAt + time.Duration(logged.WithinMs[i])*time.Millisecond
+				f.markUntil, f.lapsed = l.electedAt+time.Duration(logged.WithinMs[i])*time.Millisecond, true
 				ls.lapses.feeds = append(ls.lapses.feeds, f)
 			}
 		}
@@ -86,6 +86,9 @@ func (ls *lessor) logLapses(now time.Duration) {
 	s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return l.build(f.build) == nil })
 	next := &wire.Lapses{}
 	for _, f := range s.feeds {
+		if f.marksUntil() == forever {
+			continue
+		}
 		next.Shards = append(next.Shards, f.shard)
 		next.WithinMs = append(next.WithinMs, uint32(max(f.marksUntil()-now+time.Millisecond, 0).Milliseconds()))
 	}

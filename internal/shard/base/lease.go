@@ -15,15 +15,16 @@ import (
 // promise does the index shard trust an unmarked row.
 //
 // A dead index shard must not stop writes, so when marks fail the leader
-// stops granting, waits out the last lease, and commits unmarked. The index
+// stops granting, ends the last lease (extension.go), waits it out, and commits unmarked. The index
 // shard then checks this source's rows on read. model/lease.pml checks this.
 
 const (
-	// leaseWait leaves the index shard's clock a quarter of slack.
-	leaseWait = wire.SourceLeaseTime * 5 / 4
+	leaseWait = wire.SourceLeaseWait
 	// A mark has failed if it takes this long, which outlasts an election.
 	markTimeout = 500 * time.Millisecond
 	markRetry   = 20 * time.Millisecond
+	// An index shard that has stopped asking for leases may be resting, or dead. It gets this long before its lease is ended.
+	restingMarkTimeout = 100 * time.Millisecond
 	// After a failure, and unless a mark succeeds, nothing is granted for this long.
 	noGrantTime = 2 * leaseWait
 )
@@ -33,6 +34,9 @@ type lease struct {
 	// Marks are placed at least until then. It covers every grant to a fetch, also an earlier leader's. See marksUntil.
 	markUntil    time.Duration
 	noGrantUntil time.Duration
+	// lapsed says that markUntil is from the log, and covers extensions too.
+	lapsed bool
+	end    *leaseEnd
 	// holder is the index shard's leader that was last heard of, or nil.
 	holder *holder
 	// removals counts those under way there.
@@ -84,6 +88,7 @@ func (b *build) usesMarks() bool {
 type lessor struct {
 	leader *leader
 	lapses lapses
+	end    leaseEnd
 }
 
 // mayLease reports whether any of a build's shards may get a lease now.
@@ -117,7 +122,7 @@ func (ls *lessor) grant(b *build, f *feed, to api.LeaderID, now time.Duration) b
 		return false
 	}
 	f.hearOf(to)
-	f.markUntil = now + leaseWait
+	f.markUntil, f.lapsed = now+leaseWait, false
 	if f.holder.marked != f.removals {
 		l.wakes.refuseForNow(f)
 		return false
@@ -126,15 +131,18 @@ func (ls *lessor) grant(b *build, f *feed, to api.LeaderID, now time.Duration) b
 }
 
 // leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must
-// then wait. A build that is replaced by a rebuild is removed before its shards have logged their seals.
+// then wait. It also begins to end the leases of any build that is on its way out. A build that is replaced by a rebuild is removed before its shards have logged their seals.
 func (ls *lessor) leasesOutlive(table *api.Table) bool {
 	l := ls.leader
 	for _, b := range l.builds {
-		if table.Dropping || !b.usesMarks() || kept(topology.Build(table, b.Build)) {
+		listed := topology.Build(table, b.Build)
+		if table.Dropping || !b.usesMarks() || listed.GetState() == api.Index_READY {
 			continue
 		}
 		for _, r := range b.Ranges {
-			if l.term.Now() < l.feeder.feedOf(b, r.Shard).marksUntil() {
+			f := l.feeder.feedOf(b, r.Shard)
+			ls.endExtensions(f)
+			if !kept(listed) && l.term.Now() < f.marksUntil() {
 				return true
 			}
 		}
@@ -182,10 +190,13 @@ func (ls *lessor) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 // that the write needs no mark. A call that was cut short for this reason says nothing against the index shard.
 func (ls *lessor) callWithMark(f *feed, mark *wire.Request, done func(*wire.Reply)) {
 	l := ls.leader
-	timeout := min(markTimeout, f.marksUntil()-l.term.Now())
+	timeout := min(markTimeout, f.marksUntil()-l.term.Now(), max(f.grantsUntil()-l.term.Now(), restingMarkTimeout))
 	l.term.Call(f.shard, mark, timeout, func(reply *wire.Reply) {
 		if reply.Error != nil && timeout == markTimeout {
 			ls.stopGranting(f)
+		}
+		if reply.Error != nil {
+			ls.endExtensions(f)
 		}
 		done(reply)
 	})

@@ -62,7 +62,7 @@ func (r *reconciliation) tick() {
 		return
 	}
 	r.holding, r.unique = false, nil
-	table, leasesOver := view.Table(view.Shard(l.id).GetTable()), l.term.Now() >= l.electedAt+leaseWait
+	table, leasesOver := view.Table(view.Shard(l.id).GetTable()), l.lessor.allLeasesOver()
 	for _, x := range table.GetIndexes() {
 		if x.State == api.Index_FAILED || !x.Definition.Unique && (leasesOver || x.Definition.CheckOnRead) {
 			continue

@@ -52,8 +52,8 @@ func (f *feed) summarizedAt() time.Duration {
 	return f.epoch.renewedAt
 }
 
-// marksUntil returns when every lease of an index shard will have run out.
-func (f *feed) marksUntil() time.Duration {
+// grantsUntil returns when every lease of an index shard will have run out, but for extensions.
+func (f *feed) grantsUntil() time.Duration {
 	if f.epoch == nil {
 		return f.markUntil
 	}

@@ -22,15 +22,18 @@ import (
 type fetchTime struct {
 	sent  freshness.Instant
 	lease bool
+	// catalog is what this node had of the catalog then.
+	catalog catalogVersion
 }
 
 // proven is what the fetches of one source have proved, or those of all.
 type proven struct {
-	current freshness.Instant // every change committed before this is visible
-	granted freshness.Instant // when the lease began
+	current      freshness.Instant // every change committed before this is visible
+	granted      freshness.Instant // when the lease began
+	grantedAfter catalogVersion    // of the last lease that the source has granted itself
 }
 
-var nothingProven = proven{freshness.Never, freshness.Never}
+var nothingProven = proven{current: freshness.Never, granted: freshness.Never}
 
 // leased goes by the fastest clock, of this node's and of those that its last barrier has heard.
 func (in *Ingester) leased(p *proven, now freshness.Instant) bool {
@@ -40,6 +43,7 @@ func (in *Ingester) leased(p *proven, now freshness.Instant) bool {
 // limitTo leaves what holds for another source too.
 func (p *proven) limitTo(other *proven) {
 	p.current, p.granted = freshness.Earliest(p.current, other.current), freshness.Earliest(p.granted, other.granted)
+	p.grantedAfter = p.grantedAfter.earliest(other.grantedAfter)
 }
 
 // prove must be called as the answer to a fetch becomes visible, and no sooner.
@@ -53,6 +57,9 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 	}
 	if fetched.lease && fetched.sent.Monotonic > s.proven.granted.Monotonic {
 		s.proven.granted = fetched.sent
+	}
+	if fetched.lease {
+		s.proven.grantedAfter = fetched.catalog
 	}
 	in.overallOutdated = true
 }

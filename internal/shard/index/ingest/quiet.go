@@ -127,6 +127,6 @@ func (in *Ingester) takeSummaries(sp *span, round asked, all *wire.Summaries) {
 	}
 	sp.proven.current, in.overallOutdated = round.sent, true
 	if in.usesLeases() {
-		sp.proven.granted = round.sent
+		sp.proven.granted, sp.proven.grantedAfter = round.sent, round.catalog
 	}
 }

@@ -169,7 +169,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 		aggregator = sp.shards[len(sp.shards)-1]
 	}
 	in.fetchesSent++
-	round := asked{number: in.fetchesSent, sent: now}
+	round := asked{number: in.fetchesSent, sent: now, catalog: in.catalogVersion()}
 	all.Fetches, sp.questions, sp.refreshing = fetches.All, questions, true
 	call := &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}
 	in.term.Call(aggregator, call, timeout, func(reply *wire.Reply) {

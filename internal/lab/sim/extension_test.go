@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// oneAccount is an account with the email "old", whose shard shares no machine with the index.
+type oneAccount struct {
+	*signUps
+	id            int64
+	source, shard api.ShardID
+}
+
+func forEachKindOfIndex(t *testing.T, test func(*testing.T, oneAccount)) {
+	t.Parallel()
+	for _, unique := range []bool{false, true} {
+		t.Run(fmt.Sprint("unique=", unique), func(t *testing.T) {
+			t.Parallel()
+			w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.aim, s.giveUpAfter, s.awayAfter = aimAt(fleetSize), time.Minute, time.Hour })}
+			w.load = newWorkload(w.world)
+			w.load.byEmail.definition = &api.IndexDefinition{Partition: []string{"email"}, Shards: 1, Unique: unique}
+			create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}
+			w.operator.alter(&api.AlterRequest{Change: create}, func() { w.load.createIndex(w.load.byEmail) })
+			w.await("the table", func() bool { return w.altering == 0 })
+			w.rest()
+			w.table = w.view.TableNamed(users)
+			a := oneAccount{signUps: w, shard: w.table.Indexes[0].Ranges[0].Shard}
+			a.id = w.firstAwayFrom(0, w.holders(a.shard)...)
+			a.source = w.shardOf(a.id)
+			test(t, a)
+			if err := w.truths[a.shard].check(a.shard, w.truths); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// page returns nil if the query fails.
+func (a oneAccount) page() (page *api.QueryReply) {
+	c, ended := a.newClient("reader"), false
+	c.timeout = 3 * time.Second
+	query := &api.QueryRequest{Table: users, Index: a.table.Indexes[0].Name, Match: fields{"email": "old"}.Encode()}
+	c.query(query, func(reply *api.QueryReply) { page, ended = reply, true })
+	a.await("the page", func() bool { return ended })
+	return page
+}
+
+func (a oneAccount) mustBeListed(when string) {
+	if page := a.page(); len(page.GetRecords()) != 1 || page.LagMs == nil && !a.load.byEmail.definition.Unique {
+		a.fail("%s the page is %v", when, page)
+	}
+}
+
+// dropEmail reports whether the write is confirmed in time.
+func (a oneAccount) dropEmail(timeout time.Duration) (confirmed bool) {
+	c, ended, req := a.newClient("writer"), false, a.load.newWrite(api.WriteRequest_PUT, users, fields{"id": a.id}, fields{})
+	c.timeout, req.IfAbsent, req.RequestId = timeout, false, nil
+	c.write(req, func(reply *api.WriteReply) { confirmed, ended = reply != nil, true })
+	a.await("the write", func() bool { return ended })
+	return confirmed
+}
+
+func TestPagesGoOnBesideAStalledSource(t *testing.T) {
+	t.Parallel()
+	for _, idle := range []time.Duration{time.Second, time.Minute} { // After the second, the index shard rests.
+		t.Run(idle.String(), func(t *testing.T) {
+			forEachKindOfIndex(t, func(t *testing.T, a oneAccount) {
+				a.signsUp(a.id, "old")
+				a.sleep(idle)
+				holders := a.holders(a.source)
+				spared := slices.IndexFunc(holders, func(m *machine) bool { return slices.Contains(a.holders(api.CatalogShard), m) })
+				switchOff(slices.Delete(holders, max(spared, 0), max(spared, 0)+1)...)
+				for range 40 {
+					a.sleep(300 * time.Millisecond)
+					a.mustBeListed("beside the stalled source")
+				}
+				if a.dropEmail(time.Second) {
+					a.fail("the source is not stalled")
+				}
+			})
+		})
+	}
+}
+
+func TestASourceThatIsOnlyCutOffEndsItsLeasesBeforeItCommits(t *testing.T) {
+	forEachKindOfIndex(t, func(_ *testing.T, a oneAccount) {
+		a.signsUp(a.id, "old")
+		a.sleep(time.Second)
+		a.silenced, a.silencedFor = a.source, []api.ShardID{a.shard, api.CatalogShard}
+		a.sleep(4 * time.Second)
+		if a.dropEmail(6 * time.Second) {
+			a.fail("the change is shown although neither the index nor the catalog has heard of it")
+		}
+		a.mustBeListed("while the change waits")
+
+		a.silencedFor = a.silencedFor[:1]
+		if !a.dropEmail(4 * time.Second) {
+			a.fail("the change still waits although the catalog is in reach")
+		}
+		for range 3 {
+			if page := a.page(); len(page.GetRecords()) > 0 {
+				a.fail("the page has a row that has left")
+			}
+		}
+	})
+}
+
+func TestASourceThatHasLostAWriteEndsItsLeasesBeforeItAnswers(t *testing.T) {
+	forEachKindOfIndex(t, func(_ *testing.T, a oneAccount) {
+		early := a.copyDisks(a.holders(a.source))
+		a.signsUp(a.id, "old")
+		a.sleep(time.Second)
+		a.silenced, a.silencedFor = a.source, []api.ShardID{a.shard}
+		a.putBack(early)
+		a.bootAll(early)
+
+		c, gone := a.newClient("reader"), false
+		c.timeout = time.Second
+		var get func()
+		get = func() {
+			c.get(&api.GetRequest{Table: users, Key: fields{"id": a.id}.Encode()}, func(*api.GetReply) {
+				if gone = c.lastTry.Failure == "not_found"; !gone {
+					a.after(100*time.Millisecond, get)
+				}
+			})
+		}
+		get()
+		a.await("the record to be missed", func() bool { return gone })
+		if page := a.page(); len(page.GetRecords()) > 0 {
+			a.fail("the page has a row that has left")
+		}
+	})
+}

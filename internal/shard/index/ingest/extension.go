@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A page fails if any of its rows is at a source that has neither a lease nor a leader. So a leader whose source has fallen
+// silent asks the catalog to extend the lease. The source goes on marking until it has had the catalog log the end of its
+// leases (base/extension.go), so whatever it has removed since its last grant is marked here. An extension proves
+// nothing about new entries, so the lag grows. The next leader has no marks, and nothing to extend.
+
+const (
+	// A lease is extended once it has missed a refresh, and in time for a second try.
+	extendAfter   = 2 * refreshInterval
+	extendEvery   = refreshInterval / 2
+	extendTimeout = time.Second
+)
+
+// catalogVersion places a grant in the catalog's history. An end that is logged after the grant has a later version.
+// The zero value is of no grant that could be extended.
+type catalogVersion struct{ era, version uint64 }
+
+func (in *Ingester) catalogVersion() catalogVersion {
+	view := in.term.View()
+	if version.Lacks(view.Format, version.Format6) {
+		return catalogVersion{}
+	}
+	return catalogVersion{view.History().CatalogEra(), view.Version}
+}
+
+// earliest returns what holds for two grants.
+func (v catalogVersion) earliest(other catalogVersion) catalogVersion {
+	if v.era != other.era {
+		return catalogVersion{}
+	}
+	return catalogVersion{v.era, min(v.version, other.version)}
+}
+
+// extension is a lease that the catalog is asked to extend. That of a span stands for all its sources.
+type extension struct {
+	proven       *proven
+	grantedAfter catalogVersion
+	sources      []api.ShardID
+}
+
+type extending struct {
+	asking bool
+	askAt  time.Duration
+}
+
+func (in *Ingester) tickExtensions(now time.Duration) {
+	x := &in.extending
+	// A shard that has just woken first gives its sources time to answer.
+	if x.asking || now < x.askAt || !in.usesLeases() || now-in.startedAt < refreshInterval {
+		return
+	}
+	x.askAt = now + extendEvery
+	if len(in.dueExtensions(now)) > 0 {
+		x.asking = true
+		in.term.AwaitClocks(in.extendLeases)
+	}
+}
+
+func (in *Ingester) dueExtensions(now time.Duration) (due []extension) {
+	era := in.term.View().History().CatalogEra()
+	isDue := func(p *proven) bool {
+		return p.grantedAfter.version != 0 && p.grantedAfter.era == era && now-p.granted.Monotonic >= extendAfter
+	}
+	for s := range in.active() {
+		if isDue(&s.proven) {
+			due = append(due, extension{&s.proven, s.proven.grantedAfter, []api.ShardID{s.shard}})
+		}
+	}
+	for _, sp := range in.spans {
+		if sp.quiet > 0 && isDue(&sp.proven) {
+			due = append(due, extension{&sp.proven, sp.proven.grantedAfter, sp.shards})
+		}
+	}
+	return due
+}
+
+func (in *Ingester) extendLeases() {
+	sent := freshness.Start(in.term)
+	due, ask := in.dueExtensions(sent.Monotonic), &wire.ExtendLeases{Era: in.term.View().History().CatalogEra()}
+	for _, e := range due {
+		ask.Sources = append(ask.Sources, e.sources...)
+		ask.GrantedAfter = append(ask.GrantedAfter, slices.Repeat([]uint64{e.grantedAfter.version}, len(e.sources))...)
+	}
+	call := &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: &wire.CatalogRequest_ExtendLeases{ExtendLeases: ask}}}}
+	in.term.Call(api.CatalogShard, call, extendTimeout, func(reply *wire.Reply) {
+		if in.extending.asking = false; reply.GetCatalog() == nil {
+			return
+		}
+		unextended := slices.Sorted(slices.Values(reply.GetCatalog().Unextended))
+		isUnextended := func(id api.ShardID) bool { _, found := slices.BinarySearch(unextended, id); return found }
+		for _, e := range due {
+			switch p := e.proven; {
+			case p.grantedAfter != e.grantedAfter: // The source has spoken meanwhile.
+			case slices.ContainsFunc(e.sources, isUnextended):
+				p.grantedAfter = catalogVersion{}
+			case sent.Monotonic > p.granted.Monotonic:
+				p.granted, in.overallOutdated = sent, true
+			}
+		}
+	})
+}

@@ -75,6 +75,9 @@ func TestPagesGoOnBesideAStalledSource(t *testing.T) {
 				holders := a.holders(a.source)
 				spared := slices.IndexFunc(holders, func(m *machine) bool { return slices.Contains(a.holders(api.CatalogShard), m) })
 				switchOff(slices.Delete(holders, max(spared, 0), max(spared, 0)+1)...)
+				if idle == time.Minute && a.load.byEmail.definition.Unique {
+					a.page() // The login that wakes the index shard is not held for its leases, and goes to the source.
+				}
 				for range 40 {
 					a.sleep(300 * time.Millisecond)
 					a.mustBeListed("beside the stalled source")

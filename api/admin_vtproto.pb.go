@@ -1062,6 +1062,7 @@ func (m *GiveUpRequest) CloneVT() *GiveUpRequest {
 		return (*GiveUpRequest)(nil)
 	}
 	r := new(GiveUpRequest)
+	r.IfNoLoss = m.IfNoLoss
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2863,6 +2864,9 @@ func (this *GiveUpRequest) EqualVT(that *GiveUpRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IfNoLoss != that.IfNoLoss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5680,6 +5684,18 @@ func (m *GiveUpRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfNoLoss {
+		i--
+		if m.IfNoLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Nodes[iNdEx])
@@ -6998,6 +7014,9 @@ func (m *GiveUpRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IfNoLoss {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13750,6 +13769,26 @@ func (m *GiveUpRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nodes = append(m.Nodes, stringValue)
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,7 @@ Nodes at a loopback address can use the whole directory as their --certs.`,
   ledgerline certs --dir /secure/ledgerline db4.example.com,10.0.0.4`,
 		Args: argsFrom(1, anyNumber),
 	}
-	cmd.AddCommand(adminCertCommand(), listCertsCommand(), renewCertsCommand(), revokeCertsCommand())
+	cmd.AddCommand(adminCertCommand(), rescuerCertCommand(), listCertsCommand(), renewCertsCommand(), revokeCertsCommand())
 	return withAuthority(cmd, certs.OpenOrCreate, func(p printer, ca *certs.Authority, hosts []string) error {
 		if ca.New {
 			p.say(`Made a new CA in %s:
@@ -57,6 +57,19 @@ func adminCertCommand() *cobra.Command {
 		Args:    argsFrom(1, anyNumber),
 	}, certs.Open, func(p printer, ca *certs.Authority, names []string) error {
 		return addCerts(p, ca, certs.Admin, names)
+	})
+}
+
+func rescuerCertCommand() *cobra.Command {
+	return withAuthority(&cobra.Command{
+		Use:   "rescuer NAME...",
+		Short: "Make a certificate for whoever is on call",
+		Long: `It runs "status" and "give-up --if-no-loss", and nothing else. Unlike an admin's, it works
+while the cluster waits for a machine after a power cut.`,
+		Example: "  ledgerline certs rescuer on-call",
+		Args:    argsFrom(1, anyNumber),
+	}, certs.Open, func(p printer, ca *certs.Authority, names []string) error {
+		return addCerts(p, ca, certs.Rescuer, names)
 	})
 }
 

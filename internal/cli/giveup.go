@@ -37,21 +37,23 @@ func giveUpCommand() *cobra.Command {
 		Use:     "give-up NODE...",
 		Short:   "Go on without nodes that are lost for good",
 		Long:    giveUpRisk,
-		Example: "  ledgerline give-up n3 --accept-data-loss",
+		Example: "  ledgerline give-up n3 --if-no-loss",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	// --accept-data-loss ends the shards' wait for the nodes. The gain was not measured. It is off since acknowledged writes may be lost,
 	// and a node that is only cut off looks dead too. Turn it on only for nodes that will never return. See
 	// journal/bugs/bug-an-operator-who-is-wrong.md.
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
+	ifNoLoss := cmd.Flags().Bool("if-no-loss", false, "go on only if each shard keeps enough replicas to have every acknowledged write")
+	cmd.MarkFlagsMutuallyExclusive("accept-data-loss", "if-no-loss")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		if *accepted {
+		if *accepted || *ifNoLoss {
 			return nil
 		}
-		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
+		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --if-no-loss or, if that is refused, with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
 	}
 	return withRescue(cmd, func(ctx context.Context, r *remote, args []string) error {
-		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args})
+		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args, IfNoLoss: *ifNoLoss})
 		if err != nil {
 			return err
 		}

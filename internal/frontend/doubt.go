@@ -29,7 +29,7 @@ func (s *Server) errKeysUnconfirmed() *api.Error {
 	return api.Errorf(api.Error_UNAVAILABLE, "this node has rebooted, was long absent, "+
 		"or is drained and out of touch. It accepts no API key until the catalog, or a node that has stayed up, "+
 		"has said which are valid; ask another node. Nor does it accept an admin's certificate, "+
-		"but the commands status, give-up and certs revoke work if their --certs has ca.key")
+		"but the commands status, give-up and certs revoke work if their --certs has ca.key, and the first two with a rescuer's certificate")
 }
 
 // endDoubt is called once the node has the revocations of somebody who knows them all.

@@ -57,14 +57,14 @@ func (u *followUps) stop() {
 }
 
 // followUp passes on an order that was given by a view.
-func (a admin) followUp(ctx context.Context, b *Backend, given *topology.View, order *wire.Lost) {
+func (a admin) followUp(ctx context.Context, b *Backend, given *topology.View, order *wire.Lost, ifNoLoss bool) {
 	lost := order.CloneVT()
 	if lost.Replicas = nil; len(lost.Nodes) == 0 { // A damaged replica may have been mended since.
 		return
 	}
 	var view *topology.View
 	err := a.watchSilence(ctx, b.Host, lost, func(watched context.Context) (err error) {
-		view, err = a.awaitNewMember(watched, b.Host, given, lost)
+		view, err = a.awaitNewMember(watched, b.Host, given, lost, ifNoLoss)
 		return err
 	})
 	if refusal := a.checkUnheard(b, lost); err == nil && refusal != nil {
@@ -79,7 +79,8 @@ func (a admin) followUp(ctx context.Context, b *Backend, given *topology.View, o
 }
 
 // awaitNewMember returns a view by which the catalog can go on, with a running member that an earlier view lacked.
-func (a admin) awaitNewMember(ctx context.Context, host Host, earlier *topology.View, lost *wire.Lost) (*topology.View, error) {
+func (a admin) awaitNewMember(ctx context.Context, host Host, earlier *topology.View, lost *wire.Lost, ifNoLoss bool,
+) (*topology.View, error) {
 	isNew := func(m *api.Member) bool {
 		same := func(known *api.Member) bool { return known.Replica == m.Replica }
 		return !lost.Includes(m) && !slices.ContainsFunc(earlier.Shard(api.CatalogShard).GetMembers(), same)
@@ -99,7 +100,7 @@ func (a admin) awaitNewMember(ctx context.Context, host Host, earlier *topology.
 		if !slices.ContainsFunc(members, isNew) {
 			continue
 		}
-		heard, _, err := a.checkSurvivors(ctx, host, view, lost)
+		heard, _, err := a.checkSurvivors(ctx, host, view, lost, ifNoLoss)
 		answers := func(m *api.Member) bool { _, alive := heard[m.Node]; return alive && isNew(m) }
 		if err == nil && slices.ContainsFunc(members, answers) {
 			return view, nil

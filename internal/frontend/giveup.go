@@ -56,6 +56,9 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if err := a.refuseIfCopied(b); err != nil {
 		return nil, err
 	}
+	if isRescuer(ctx) && !req.IfNoLoss {
+		return nil, a.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "a rescuer's certificate cannot accept a loss; run this with --if-no-loss, or ask an admin"))
+	}
 	view := b.Host.View()
 	lost := &wire.Lost{Cluster: view.Cluster, Account: uint64(quota.FromContext(ctx))}
 	// A silent node costs a second, so all are sought together.
@@ -72,7 +75,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 		spareServing(lost, view, a.inspectAll(ctx, b.Host, view, lost))
 	}
 	// This is checked before the watch too, so that a refusal comes at once.
-	if _, _, err := a.checkSurvivors(ctx, b.Host, view, lost); err != nil {
+	if _, _, err := a.checkSurvivors(ctx, b.Host, view, lost, req.IfNoLoss); err != nil {
 		return nil, err
 	}
 	var heard map[api.NodeID]catalog.Heard
@@ -83,7 +86,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 		}
 		view = b.Host.View()
 		// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
-		heard, damaged, err = a.checkSurvivors(ctx, b.Host, view, lost)
+		heard, damaged, err = a.checkSurvivors(ctx, b.Host, view, lost, req.IfNoLoss)
 		return err
 	})
 	if err != nil {
@@ -93,7 +96,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 		return nil, api.Errorf(api.Error_INVALID, "nothing was done, since %s, so it is not lost", refusal.Message)
 	}
 	// This begins before the order, which takes seconds while the catalog is down.
-	endFollowUp := a.followUps.start(quota.FromContext(ctx), func(ctx context.Context) { a.followUp(ctx, b, view, lost) })
+	endFollowUp := a.followUps.start(quota.FromContext(ctx), func(ctx context.Context) { a.followUp(ctx, b, view, lost, req.IfNoLoss) })
 	told, recorded, err := a.order(ctx, view, lost)
 	if err != nil || recorded != nil {
 		endFollowUp()
@@ -154,9 +157,9 @@ func (a admin) Trail(ctx context.Context, req *api.TrailRequest) (*api.TrailRepl
 }
 
 // checkNotRevoked has the catalog judge the caller, since this node may be cut off and have missed a revocation.
-// Without the catalog it takes only a certificate for a rescue, which needs no revocation.
+// Without the catalog it takes only a certificate for a rescue, which needs no revocation, or a rescuer's.
 func (s *Server) checkNotRevoked(ctx context.Context, host Host) error {
-	if s.TLS == nil || certs.IsRescue(originOf(ctx).certificate) {
+	if s.TLS == nil || s.mayRescue(ctx) {
 		return nil
 	}
 	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: host.View().Read()}}
@@ -164,19 +167,21 @@ func (s *Server) checkNotRevoked(ctx context.Context, host Host) error {
 		return nil
 	}
 	return s.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "the catalog has not confirmed your credentials, so this "+
-		"needs the CA's key: run the command with the directory that has ca.key as --certs, without an API key, and "+
+		"needs a rescuer's certificate, or the CA's key: run the command with the directory that has ca.key as --certs, without an API key, and "+
 		"with a clock that is less than %v behind this node's", certs.RescueLifetime))
 }
 
 // checkSurvivors refuses a give-up that the nodes which are left could not go on by, or must not.
 // It returns what the catalog's nodes among them say, and their damaged replicas.
-func (a admin) checkSurvivors(ctx context.Context, host Host, view *topology.View, lost *wire.Lost,
+func (a admin) checkSurvivors(ctx context.Context, host Host, view *topology.View, lost *wire.Lost, ifNoLoss bool,
 ) (heard map[api.NodeID]catalog.Heard, damaged []api.ReplicaID, err error) {
 	var left map[api.NodeID]catalog.Heard
 	var wg sync.WaitGroup
 	wg.Go(func() { left = a.inspectAll(ctx, host, view, lost) })
 	heard, err = a.checkCatalogRemains(ctx, host, view, lost)
-	wg.Wait()
+	if wg.Wait(); ifNoLoss && err == nil {
+		err = refuseIfLossy(view, lost, left)
+	}
 	return heard, catalog.Damaged(left), cmp.Or(catalog.RefuseCopies(view, left), err)
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	consolepage "github.com/ledgerline/ledgerline/internal/frontend/console"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpconn"
@@ -48,15 +49,20 @@ func (s *Server) newHTTPServer() *http.Server {
 	// The API's methods check for themselves which table they are asked about.
 	backend := ownHTTPBackend{httpBackend{records{Server: s}, audited{admin{Server: s}}}}
 	for pattern, handler := range httpapi.Routes(backend, s.turns) {
-		mux.Handle(pattern, s.guard(api.Grant_NONE, handler))
+		guarded := s.guard(api.Grant_NONE, handler)
+		if pattern == "/v1/status" {
+			guarded = s.orWhileWaiting(api.Grant_READ, guarded, s.sayWhatIsAwaited)
+		}
+		mux.Handle(pattern, guarded)
 	}
 	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, report(pprof.Index)))
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))
 	mux.Handle("/debug/pprof/trace", s.guard(api.Grant_ADMIN, pprof.Trace))
 	pages := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().Pages.ServeHTTP(w, r) }
-	mux.Handle("/metrics", s.guard(api.Grant_METRICS, report(pages)))
-	console := s.guard(api.Grant_READ, pages)
+	nodeMetrics := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().NodeMetrics.ServeHTTP(w, r) }
+	mux.Handle("/metrics", s.orWhileWaiting(api.Grant_METRICS, s.guard(api.Grant_METRICS, report(pages)), nodeMetrics))
+	console := s.orWhileWaiting(api.Grant_READ, s.guard(api.Grant_READ, pages), consolepage.Handler().ServeHTTP)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if dynamo.IsCall(r) {
 			s.serveDynamo(w, r)

@@ -20,6 +20,19 @@ But a node of the last release does, and may run beside these until the data for
 
 **Tests.** `TestAnOldDiskTakesOnlyACertificateForARescue`, `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials`, `TestNoCredentialsThatCanBeRevokedGiveNodesUp`, `TestOnlyTheKeyOfTheCAMakesACertificateForARescue`.
 
+## A certificate that is issued beforehand
+
+A power cut with one dark machine stopped everything, metrics included, until somebody fetched `ca.key`. A stored certificate can be revoked, and the nodes
+cannot confirm revocations in that very state. So what it may do must be harmless in a thief's hands: see the status, and make a give-up that leaves a replica
+of every majority. It has a role of its own, which counts as no certificate for all but three calls. An older node knows no such role, and refuses it.
+
+A revocation succeeds only once every node has saved it, so after a plain power cut a revoked one is refused. Restored directories show as such, and refuse it too.
+What remains is block-exact snapshots of all running nodes from before the revocation, beside a dark machine with later writes. The nodes see the same
+bytes as from the rightful owner after a power cut. Only something outside the cluster could tell the two apart.
+
+The same reasoning gives such keys `/metrics` without any table's name, and a console that only says what is awaited.
+`TestWhoeverIsOnCallSeesAndEndsTheWaitForADarkMachine` has all of it.
+
 ## What is left
 
 A node that reaches nobody who knows gets the same bytes from the thief of a *node's* certificate as from its owner, with whom it must serve. That argument stands. An admin's certificate likewise works at a node that stays up behind a cut, for what needs no other node. In both cases `certs revoke` fails, and names the node.

@@ -57,12 +57,22 @@ func Handler(s Sources) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		s.Requests.durations, s.Requests.errors, s.Requests.failures, collector{s},
+		s.Requests.durations, s.Requests.errors, s.Requests.failures, collector{s, false},
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }
 
-type collector struct{ Sources }
+// NodeHandler serves only the metrics that name no table, for a node that cannot tell whether its caller may see more.
+func NodeHandler(s Sources) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{s, true})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+}
+
+type collector struct {
+	Sources
+	nodeOnly bool
+}
 
 // Describe declares nothing, since the series come and go with leadership.
 func (collector) Describe(chan<- *prometheus.Desc) {}
@@ -70,11 +80,16 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	reports, replicas := c.Host.Reports()
 	scrape(out).gauge("replicas", "Replicas on this node.", float64(replicas), nil)
-	scrape(out).tableWaits(usage.SumWaits(c.Meters, c.Host.View()))
-	scrape(out).shards(c.Host.View(), reports)
+	led := scrape(out).replicas(c.Host.View(), reports)
 	scrape(out).host(c.Host.Stats())
-	scrape(out).causes(c.Host.Causes())
 	scrape(out).storage(c.Sources)
+	if c.nodeOnly {
+		scrape(out).gauge("credentials_unconfirmed", "Present while the node cannot tell what has been revoked, and so shows no tables.", 1, nil)
+		return
+	}
+	scrape(out).tableWaits(usage.SumWaits(c.Meters, c.Host.View()))
+	scrape(out).shards(c.Host.View(), led)
+	scrape(out).causes(c.Host.Causes())
 	if c.Clients != nil {
 		connections, bytes := c.Clients()
 		scrape(out).gauge("client_connections", "Connections on which a client has authenticated.", float64(connections), nil)

@@ -1,7 +1,9 @@
 package metrics
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,15 +15,20 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// shards sums up the shards that this node leads.
-func (s scrape) shards(view *topology.View, reports []*wire.Report) {
-	led := map[api.ShardID]*wire.Report{}
+const maxAwaited = 16
+
+// replicas counts those of this node, and returns the reports of the leaders.
+func (s scrape) replicas(view *topology.View, reports []*wire.Report) map[api.ShardID]*wire.Report {
+	led, awaited := map[api.ShardID]*wire.Report{}, map[string]bool{}
 	var waiting, weak float64
 	for _, r := range reports {
 		switch shard := view.Shard(r.Shard); {
 		case shard == nil:
 		case r.Term == 0:
 			waiting++
+			for _, id := range r.WaitingFor {
+				awaited[view.Node(id).GetName()] = true
+			}
 		default:
 			if led[r.Shard] = r; int(r.HealthyReplicas) < min(len(shard.Members), shard.WantedReplicas()) {
 				weak++
@@ -33,6 +40,16 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 	s.gauge("shards_led", "Shards that this node leads.", float64(len(led)), nil)
 	s.gauge("shards_weak", "Led shards with too few healthy replicas.", weak, nil)
 	s.gauge("replicas_waiting", "Replicas that wait to rejoin after a restart.", waiting, nil)
+	// Just after a power cut the catalog awaits every node, so the series are bounded.
+	names := slices.Sorted(maps.Keys(awaited))
+	for _, name := range names[:min(len(names), maxAwaited)] {
+		s.gauge("awaited_node", "1 for a node that replicas here wait for.", 1, prometheus.Labels{"name": name})
+	}
+	return led
+}
+
+// shards sums up the shards that this node leads.
+func (s scrape) shards(view *topology.View, led map[api.ShardID]*wire.Report) {
 	s.consistency(led)
 	if catalog := led[api.CatalogShard]; catalog != nil {
 		s.catalog(view)

@@ -166,7 +166,7 @@ func TestAJointGroupGoesBackToItsOldVoters(t *testing.T) {
 		}
 		var term api.Term
 		w.onRemoval = func(shard api.ShardID, by *machine, _ api.ReplicaID) {
-			if shard == id {
+			if shard == id && term == 0 { // A later removal is of another move.
 				leader, term = by, w.termOf(id)
 			}
 		}

@@ -118,9 +118,11 @@ func (a *Authority) Add(role Role, names ...string) (made bool, err error) {
 // Renew gives a node or an admin a new certificate and key, and returns the old certificate, which stays
 // valid and is kept with its key in issued/. Given one name, a node keeps all the names that it had.
 func (a *Authority) Renew(names ...string) (old *x509.Certificate, err error) {
-	role := Node
-	if !exists(certFile(a.Dir(Node, names[0]), Node)) {
-		role = Admin
+	role := Admin
+	for _, other := range []Role{Rescuer, Node} {
+		if exists(certFile(a.Dir(other, names[0]), other)) && (other == Node || !exists(certFile(a.Dir(Admin, names[0]), Admin))) {
+			role = other
+		}
 	}
 	dir := a.Dir(role, names[0])
 	had, err := readCertificates(certFile(dir, role))
@@ -262,8 +264,8 @@ func Names(cert *x509.Certificate) []string {
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func holderTemplate(role Role, names []string) (*x509.Certificate, error) {
-	if role == Admin && len(names) > 1 {
-		return nil, errors.New("an admin has one name")
+	if role != Node && len(names) > 1 {
+		return nil, errors.New("an admin or a rescuer has one name")
 	}
 	cert := template(role, names[0], holderYears)
 	cert.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}

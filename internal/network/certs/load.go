@@ -32,9 +32,11 @@ type Role string
 
 // The roles. None is for a caller without a certificate.
 const (
-	None      Role = ""
-	Node      Role = "node"
-	Admin     Role = "admin"
+	None  Role = ""
+	Node  Role = "node"
+	Admin Role = "admin"
+	// Rescuer may see the status, and give nodes up if that loses nothing.
+	Rescuer   Role = "rescuer"
 	authority Role = "ca"
 )
 
@@ -55,7 +57,7 @@ func RoleIn(cert *x509.Certificate) Role {
 		return None
 	}
 	for _, unit := range cert.Subject.OrganizationalUnit {
-		if role := Role(unit); role == Node || role == Admin {
+		if role := Role(unit); role == Node || role == Admin || role == Rescuer {
 			return role
 		}
 	}
@@ -93,7 +95,11 @@ func LoadClient(dir string) (*tls.Config, error) {
 		}
 		return verify(conn)
 	}
-	if own, err := loadPair(dir, Admin); err == nil {
+	role := Admin
+	if !exists(certFile(dir, Admin)) && exists(certFile(dir, Rescuer)) {
+		role = Rescuer
+	}
+	if own, err := loadPair(dir, role); err == nil {
 		config.Certificates = []tls.Certificate{own}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

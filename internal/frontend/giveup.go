@@ -167,7 +167,7 @@ func (s *Server) checkNotRevoked(ctx context.Context, host Host) error {
 		return nil
 	}
 	return s.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "the catalog has not confirmed your credentials, so this "+
-		"needs a rescuer's certificate, or the CA's key: run the command with the directory that has ca.key as --certs, without an API key, and "+
+		"needs the CA's key, or a rescuer's certificate: run the command with such a directory as --certs, without an API key, and "+
 		"with a clock that is less than %v behind this node's", certs.RescueLifetime))
 }
 

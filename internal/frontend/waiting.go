@@ -2,7 +2,9 @@ package frontend
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,13 +13,14 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // After a power cut no node can tell which credentials have been revoked until the catalog serves, which may wait for a dark
 // machine. That is when an operator most needs the metrics and the console. So credentials that are valid as far as the node
 // knows get pages about the nodes alone. Those show nothing of any table, since the caller may be a thief.
 
-// awaitedLasts bounds how often such callers can have all nodes asked.
+// awaitedLasts bounds how often such callers can have the catalog's nodes asked.
 const awaitedLasts = 2 * time.Second
 
 type awaitedNodes struct {
@@ -26,10 +29,10 @@ type awaitedNodes struct {
 	askedAt time.Time
 }
 
-// orWhileWaiting serves a caller by the second handler if the node can judge no credentials, and knows nothing against these.
+// orWhileWaiting serves a caller by the second handler if the catalog waits, and the node knows nothing against the credentials.
 func (s *Server) orWhileWaiting(right api.Grant_Right, usual http.Handler, waiting http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if b := s.backend.Load(); b != nil && s.keysUnconfirmed(b) && s.mayHaveRight(b, r, right) {
+		if b := s.backend.Load(); b != nil && s.keysUnconfirmed(b) && s.mayHaveRight(b, r, right) && len(s.awaitedNames(r.Context())) > 0 {
 			waiting(w, r)
 		} else {
 			usual.ServeHTTP(w, r)
@@ -43,19 +46,19 @@ func (s *Server) mayHaveRight(b *Backend, r *http.Request, right api.Grant_Right
 		return false // It needs no confirmation.
 	}
 	rights, refusal := callerOf(ctx).Rights(b.Host.View())
-	return refusal == nil && rights.Allow(auth.AllTables, right) && s.checkCertificate(ctx) == nil
+	return !s.inDoubt.Load() && refusal == nil && rights.Allow(auth.AllTables, right) && s.checkCertificate(ctx) == nil
 }
 
 // sayWhatIsAwaited refuses a call for the status with a text that the console shows.
 func (s *Server) sayWhatIsAwaited(w http.ResponseWriter, r *http.Request) {
 	refusal := s.errKeysUnconfirmed()
-	if names := s.awaitedNames(context.WithoutCancel(r.Context())); len(names) > 0 {
-		refusal.Message = "The cluster waits for " + strings.Join(names, ", ") + ". Start what is missing, or run `ledgerline status` " +
-			"with a rescuer's certificate. Nothing more can be shown, since " + refusal.Message
-	}
+	refusal.Message = "The cluster waits for " + strings.Join(s.awaitedNames(r.Context()), ", ") + ". Start what is missing, or run " +
+		"`ledgerline status` with a rescuer's certificate. Nothing more can be shown, since " + refusal.Message
 	httpapi.Refuse(w, refusal)
 }
 
+// awaitedNames returns the nodes that the catalog waits for, if most of its members have rebooted and wait. They then give every node their view.
+// Otherwise it is this node that is out of touch, and likely to lack revocations.
 func (s *Server) awaitedNames(ctx context.Context) []string {
 	a := &s.awaited
 	a.mu.Lock()
@@ -63,17 +66,25 @@ func (s *Server) awaitedNames(ctx context.Context) []string {
 	if time.Since(a.askedAt) < awaitedLasts {
 		return a.names
 	}
-	status, awaited := s.surveyStatus(ctx, s.backend.Load().Host), map[api.NodeID]bool{}
-	for _, shard := range status.Shards {
-		for _, node := range shard.WaitingFor {
-			awaited[node] = true
+	view := s.backend.Load().Host.View()
+	var members []*api.Node
+	for _, m := range view.Shard(api.CatalogShard).GetMembers() {
+		members = append(members, view.Node(m.Node))
+	}
+	heard, awaited := s.inspect(context.WithoutCancel(ctx), view.Cluster, members), map[string]bool{}
+	waiting := 0
+	for _, member := range heard {
+		at := slices.IndexFunc(member.Reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && len(r.WaitingFor) > 0 })
+		if at < 0 {
+			continue
+		}
+		waiting++
+		for _, node := range member.Reports[at].WaitingFor {
+			awaited[view.Node(node).GetName()] = true
 		}
 	}
-	a.names, a.askedAt = nil, time.Now()
-	for _, n := range status.Nodes {
-		if awaited[n.Node.Id] && !n.Up {
-			a.names = append(a.names, n.Node.Name)
-		}
+	if a.names, a.askedAt = nil, time.Now(); 2*waiting > len(members) {
+		a.names = slices.Sorted(maps.Keys(awaited))
 	}
 	return a.names
 }

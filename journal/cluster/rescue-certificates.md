@@ -30,7 +30,8 @@ A revocation succeeds only once every node has saved it, so after a plain power 
 What remains is block-exact snapshots of all running nodes from before the revocation, beside a dark machine with later writes. The nodes see the same
 bytes as from the rightful owner after a power cut. Only something outside the cluster could tell the two apart.
 
-The same reasoning gives such keys `/metrics` without any table's name, and a console that only says what is awaited.
+The same reasoning gives such keys `/metrics` without any table's name, and a console that only says what is awaited. At first any node that could confirm no keys did so,
+and the tests of old disks and of given-up nodes caught a revoked key there. Now most of the catalog's members must answer, and be waiting.
 `TestWhoeverIsOnCallSeesAndEndsTheWaitForADarkMachine` has all of it.
 
 ## What is left

@@ -1026,12 +1026,17 @@ func (x *Progress) GetOwner() uint64 {
 	return 0
 }
 
-// LoadRequest gives records to a table that is being restored. A key that has one already keeps it.
+// LoadRequest gives records to a table that does not serve yet. A key that has one already keeps it. From format 6 on
+// the answer is a WriteReply, with the load's token and the shard's latest version. A request without records only asks for that.
 type LoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table TableID                `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	// Each is a Document.
-	Records       [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// A record that has this version or an earlier one is replaced after all.
+	ReplacesThrough LSN `protobuf:"varint,3,opt,name=replaces_through,json=replacesThrough,proto3" json:"replaces_through,omitempty"`
+	// Without records: the request is INVALID if the shard has lost the load of one of these.
+	Tokens        []string `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1081,20 @@ func (x *LoadRequest) GetTable() TableID {
 func (x *LoadRequest) GetRecords() [][]byte {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetReplacesThrough() LSN {
+	if x != nil {
+		return x.ReplacesThrough
+	}
+	return 0
+}
+
+func (x *LoadRequest) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -1176,10 +1195,12 @@ const file_api_changes_proto_rawDesc = "" +
 	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x15\n" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x19\n" +
 	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
-	"\x05owner\x18\x06 \x01(\x04R\x05owner\"J\n" +
+	"\x05owner\x18\x06 \x01(\x04R\x05owner\"\x96\x01\n" +
 	"\vLoadRequest\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecordsB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\arecords\x18\x02 \x03(\fR\arecords\x122\n" +
+	"\x10replaces_through\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x0freplacesThrough\x12\x16\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokensB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_changes_proto_rawDescOnce sync.Once

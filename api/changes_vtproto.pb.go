@@ -298,6 +298,7 @@ func (m *LoadRequest) CloneVT() *LoadRequest {
 	}
 	r := new(LoadRequest)
 	r.Table = m.Table
+	r.ReplacesThrough = m.ReplacesThrough
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -306,6 +307,11 @@ func (m *LoadRequest) CloneVT() *LoadRequest {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.Tokens; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Tokens = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -746,6 +752,18 @@ func (this *LoadRequest) EqualVT(that *LoadRequest) bool {
 	for i, vx := range this.Records {
 		vy := that.Records[i]
 		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.ReplacesThrough != that.ReplacesThrough {
+		return false
+	}
+	if len(this.Tokens) != len(that.Tokens) {
+		return false
+	}
+	for i, vx := range this.Tokens {
+		vy := that.Tokens[i]
+		if vx != vy {
 			return false
 		}
 	}
@@ -1646,6 +1664,20 @@ func (m *LoadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Tokens) > 0 {
+		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Tokens[iNdEx])
+			copy(dAtA[i:], m.Tokens[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tokens[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.ReplacesThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacesThrough))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Records[iNdEx])
@@ -2016,6 +2048,15 @@ func (m *LoadRequest) SizeVT() (n int) {
 	if len(m.Records) > 0 {
 		for _, b := range m.Records {
 			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ReplacesThrough != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacesThrough))
+	}
+	if len(m.Tokens) > 0 {
+		for _, s := range m.Tokens {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4401,6 +4442,61 @@ func (m *LoadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Records = append(m.Records, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesThrough", wireType)
+			}
+			m.ReplacesThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacesThrough |= LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Tokens = append(m.Tokens, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -116,7 +117,15 @@ func (c *Client) Watch(ctx context.Context, req *api.ChangesRequest) iter.Seq2[*
 	return c.data.Watch(ctx, req)
 }
 
-// Load takes one step of `ledgerline restore`. With an error it returns the records that are to be sent again.
-func (c *Client) Load(ctx context.Context, req *api.LoadRequest) (left [][]byte, _ error) {
-	return c.data.Load(ctx, req)
+// Load is a step of `ledgerline restore`, or of an import into an offline table.
+type Load = dispatch.Load
+
+// Load takes such a step. With an error it returns the records that are to be sent again.
+func (c *Client) Load(ctx context.Context, load Load) (left [][]byte, _ error) {
+	return c.data.Load(ctx, load)
+}
+
+// CheckLoaded fails with [ErrInvalid] if the cluster has lost the load that a token and the partition of one of its records name.
+func (c *Client) CheckLoaded(ctx context.Context, table api.TableID, partition []byte, token string) error {
+	return c.data.CheckLoaded(ctx, table, partition, token)
 }

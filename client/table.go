@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -49,6 +50,9 @@ type TableSpec struct {
 	Replicas int
 	// Changes gives it a change feed, unless it is zero.
 	Changes Retention
+	// Offline has the table take only `ledgerline import`, until `ledgerline table open`. It can have no global
+	// indexes, expiry or change feed until then.
+	Offline bool
 }
 
 // Create returns once the table serves. It succeeds if the same table exists.
@@ -60,6 +64,9 @@ func (t Table) Create(ctx context.Context, spec TableSpec) error {
 	create := &api.CreateTable{
 		Name: t.name, Key: spec.Key, PartitionFields: partition, Expires: spec.Expires, Types: spec.Types, Labels: labels(spec.Labels),
 		Shards: uint32(spec.Shards), Replicas: uint32(spec.Replicas), Changes: spec.Changes.message(),
+	}
+	if spec.Offline {
+		create.Origin = &api.Origin{From: topology.OfflineOrigin}
 	}
 	for _, name := range slices.Sorted(maps.Keys(spec.Indexes)) {
 		definition, err := spec.Indexes[name].definition()

@@ -230,7 +230,7 @@ func (r *restore) load(ctx context.Context, t *target) error {
 
 // send goes on for as long as some of the records get through.
 func (r *restore) send(ctx context.Context, table api.TableID, records []*api.Change) error {
-	req := &api.LoadRequest{Table: table, Records: make([][]byte, len(records))}
+	req := client.Load{Table: table, Records: make([][]byte, len(records))}
 	for i, c := range records {
 		req.Records[i] = c.Record
 	}

@@ -10,10 +10,12 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 func tableCommand() *cobra.Command {
-	return group("table", "Create, list, reshard and drop tables", tableCreateCommand(), tableListCommand(), tableExpireCommand(), tableLabelCommand(), tableChangesCommand(), tableReshardCommand(), tableDropCommand())
+	return group("table", "Create, list, reshard and drop tables", tableCreateCommand(), tableOpenCommand(),
+		tableListCommand(), tableExpireCommand(), tableLabelCommand(), tableChangesCommand(), tableReshardCommand(), tableDropCommand())
 }
 
 func tableCreateCommand() *cobra.Command {
@@ -37,6 +39,9 @@ func tableCreateCommand() *cobra.Command {
 	types := cmd.Flags().StringArray("type", nil, "what a field of the key"+typeHelp)
 	locals := cmd.Flags().StringArray("local-index", nil, "another order of each partition, as NAME=FIELDS (may be repeated)")
 	cmd.Flags().DurationVar(&spec.Changes.Age, "keep-changes", 0, "give it a change feed, which keeps changes for so long")
+	// --offline makes the first import several times as fast. It is off since the table serves nobody until it is opened. Turn it on
+	// for millions of records. See journal/storage/sorted-tables.md.
+	cmd.Flags().BoolVar(&spec.Offline, "offline", false, "take only imports, which is several times as fast, until \"table open\"")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		if spec.Types, err = parseTypes(*types); err != nil {
 			return err
@@ -54,7 +59,11 @@ func tableCreateCommand() *cobra.Command {
 			return err
 		}
 		return r.show(describe.NewTable(table), func() {
-			r.say("Table %s serves, with key %s and %d shards.", table.Name, list(table.Key), len(table.Ranges))
+			state := "serves"
+			if table.Restoring {
+				state = "takes imports"
+			}
+			r.say("Table %s %s, with key %s and %d shards.", table.Name, state, list(table.Key), len(table.Ranges))
 			r.adviseOnCatalog(r.view(ctx))
 		})
 	})
@@ -70,6 +79,8 @@ func tableListCommand() *cobra.Command {
 			t, name := describe.NewTable(table), table.Name
 			if t.Dropping {
 				name += " (dropping)"
+			} else if topology.Offline(table) {
+				name += " (offline)"
 			} else if t.Restoring {
 				name += " (restoring)"
 			} else if t.UnderWay {

@@ -2637,8 +2637,14 @@ type Load struct {
 	TableVersion uint64                 `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// As in Commit.
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// A Row for each: the encoded key, and the Document.
-	Records       []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// Before data format 6, a Row for each: the encoded key, and the Document.
+	Records []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// A kv.Table of the shard's rows as they are stored. It fits only if the command's LSN is the version that it gives them.
+	Table   []byte  `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Version api.LSN `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// How many of its records are new, and a key that none is above.
+	Added         uint64 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
+	LastKey       []byte `protobuf:"bytes,7,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2696,34 @@ func (x *Load) GetTimeline() uint64 {
 func (x *Load) GetRecords() []*Row {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *Load) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Load) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Load) GetAdded() uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *Load) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
 	}
 	return nil
 }
@@ -3117,11 +3151,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"dropFromUs\x12#\n" +
 	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\x129\n" +
 	"\flower_floors\x18\x06 \x03(\v2\x16.ledgerline.wire.FloorR\vlowerFloors\x123\n" +
-	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"w\n" +
+	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"\xe1\x01\n" +
 	"\x04Load\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\"\xb6\x02\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\fR\x05table\x12!\n" +
+	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x14\n" +
+	"\x05added\x18\x06 \x01(\x04R\x05added\x12\x19\n" +
+	"\blast_key\x18\a \x01(\fR\alastKey\"\xb6\x02\n" +
 	"\n" +
 	"TxnCommand\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\aprepare\x128\n" +

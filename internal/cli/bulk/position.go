@@ -16,6 +16,8 @@ type Position struct {
 	Offset int64 `json:"offset"`
 	Lines  int64 `json:"lines"`
 	Batch  Batch `json:"batch"`
+	// Offline says that any of the lines after it may have been loaded too, since the table was offline.
+	Offline bool `json:"offline,omitempty"`
 	// These count the lines of the batch too.
 	Imported int64 `json:"imported"`
 	Refused  int64 `json:"refused"`

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -79,6 +80,9 @@ func (im Import) Verify(ctx context.Context, at Position) error {
 	for _, w := range at.Witnesses {
 		group.Go(func() error {
 			return persist(ctx, func() error {
+				if topology.Offline(im.Table) {
+					return im.Loader.CheckLoaded(ctx, im.Table.Id, w.Partition, w.Token)
+				}
 				_, err := im.Cluster.Query(ctx, &api.QueryRequest{
 					Table: im.Table.Name, Match: w.Partition, Limit: 1, Tokens: []string{w.Token}, Project: []string{anyField},
 				})

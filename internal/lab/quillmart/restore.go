@@ -7,15 +7,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
 	// So many blocks of records are loaded at once.
-	restorers = 16
+	restorers = 4
 	// A block has about so many bytes for each shard, and at most so many in all.
-	blockBytesPerShard, maxBlockBytes = 100 << 10, 32 << 20
+	blockBytesPerShard, maxBlockBytes = 480 << 10, 64 << 20
 	// A record has about so many bytes besides its filler.
 	fieldBytes = 140
 )
@@ -23,7 +25,7 @@ const (
 // Loader takes the records of a table that is being restored.
 type Loader interface {
 	Catalog(context.Context) (*api.Delta, error)
-	Load(context.Context, *api.LoadRequest) (left [][]byte, _ error)
+	Load(context.Context, client.Load) (left [][]byte, _ error)
 }
 
 // Restore does what Create and Load do, in the way that a backup is restored: it loads each table in large
@@ -66,10 +68,8 @@ func (r restorer) restore(
 	group.SetLimit(restorers)
 	for first := int64(1); first <= rows && loading.Err() == nil; first += block {
 		group.Go(func() error {
-			req := &api.LoadRequest{Table: made.GetId()}
-			for id := first; id <= min(first+block-1, rows); id++ {
-				req.Records = append(req.Records, doc(id))
-			}
+			req := client.Load{Table: made.GetId(), Records: make([][]byte, min(block, rows-first+1))}
+			parallel.For(len(req.Records), func(i int) { req.Records[i] = doc(first + int64(i)) })
 			return Persist(loading, func() (err error) {
 				req.Records, err = r.loader.Load(loading, req)
 				return err

@@ -34,5 +34,20 @@ func ServingIndex(t *api.Table, name string) (*api.Index, *api.Error) {
 
 // BeingRestored refuses a request to a table that does not have all its records yet.
 func BeingRestored(t *api.Table) *api.Error {
+	if Offline(t) {
+		return api.Errorf(api.Error_UNAVAILABLE, "table %q is offline, and takes only imports until you run `ledgerline table open`", t.Name)
+	}
 	return api.Errorf(api.Error_UNAVAILABLE, "table %q is being restored; if that was interrupted, run `ledgerline restore` again, or drop the table", t.Name)
 }
+
+// OfflineOrigin is the Origin.From of a table that imports fill before it serves, as a restore fills others.
+const OfflineOrigin = "imports"
+
+// BeganOffline reports whether a table was made in that way.
+func BeganOffline(t *api.Table) bool { return t.GetOrigin().GetFrom() == OfflineOrigin }
+
+// Offline reports whether such a table has yet to be opened.
+func Offline(t *api.Table) bool { return BeganOffline(t) && t.Restoring }
+
+// Restored reports whether a table has come from a backup.
+func Restored(t *api.Table) bool { return t.GetOrigin() != nil && !BeganOffline(t) }

@@ -264,7 +264,7 @@ func (k *call) dwell() time.Duration {
 	if k.request.Writes() && k.request.SizeVT() > slowBytes {
 		return 2 * time.Second // It is slow when the links are full, and each probe would send all of it twice more.
 	}
-	if k.request.BulkWrite.SizeVT() > api.MaxBulkBytes/8 {
+	if k.request.BulkWrite.SizeVT()+k.request.Load.SizeVT() > api.MaxBulkBytes/8 {
 		return 3 * time.Second // A slow link holds these for some seconds, until their window has narrowed.
 	}
 	if k.request.BulkWrite != nil || k.request.Load != nil {

@@ -1,82 +1,200 @@
 package dispatch
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 )
 
-// loadBytes is what one command adds to a shard. It is applied in one go, so it is small enough not to hold up a lane.
-const loadBytes = 128 << 10
+const (
+	// loadBytes is what one command adds to a shard. A lane has only a few under way, and each takes a round of the log.
+	// So smaller ones leave it idle, while larger ones hold up its lookups as they are copied.
+	loadBytes = 512 << 10
+	// A node refuses a message with many more fields than this.
+	maxLoadRecords = 4096
+	// One load calls on so many shards at a time.
+	loadedShards = 32
+)
 
-// loadBatch is records for one shard, and the hashes that they lie between.
-type loadBatch struct {
-	span    *api.HashSpan
-	records [][]byte
-	bytes   int
+// Load is records for a table that does not serve yet. Of those with one key the last counts.
+type Load struct {
+	Table   api.TableID
+	Records [][]byte
+	// Replaces has them take the place of those that earlier loads have brought. Otherwise a key that has one keeps it.
+	Replaces bool
+	// Loaded, unless nil, is given the token of each command, and one of its records. Its calls may overlap.
+	Loaded func(token string, record []byte)
 }
 
-// Load gives records to a table that is being restored, one shard at a time. With an error it returns
-// those that may not have arrived. They may be sent again, whatever became of them.
-func (d *Dispatcher) Load(ctx context.Context, req *api.LoadRequest) (left [][]byte, _ error) {
-	source := func(view *topology.View) (*api.Table, error) {
-		if table := view.Table(req.Table); table != nil && !table.Dropping {
-			return table, nil
-		}
-		return nil, &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE, Message: "the table has been dropped"}
-	}
-	var table *api.Table
-	if err := d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) (err error) {
-		table, err = source(view)
-		return err
-	}); err != nil {
-		return req.Records, WithCause(ctx, err)
-	}
-	batches, err := batchByShard(table, req.Records)
+type loadRow struct {
+	key, doc []byte
+	hash     uint64
+}
+
+// Load gives each shard its records in key order. With an error it returns those that may not have arrived. They may be
+// sent again, whatever became of them.
+func (d *Dispatcher) Load(ctx context.Context, load Load) (left [][]byte, _ error) {
+	table, err := d.loadedTable(ctx, load.Table)
 	if err != nil {
-		return req.Records, err
+		return load.Records, err
 	}
-	for _, b := range batches {
-		if err == nil {
-			err = d.loads.Do(ctx, func(ctx context.Context) error {
-				k := d.newCall()
-				k.request.Load = &api.LoadRequest{Table: req.Table, Records: b.records}
-				_, err := k.doAtSpan(ctx, b.span, source)
-				return err
-			})
-			if errors.Is(err, errResharded) {
-				b.records, err = d.Load(ctx, &api.LoadRequest{Table: req.Table, Records: b.records})
+	shards, err := rowsByShard(table, load.Records)
+	if err != nil {
+		return load.Records, err
+	}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(loadedShards)
+	for _, rows := range shards {
+		calls.Go(func() error {
+			mu.Lock()
+			failure, unsent := err, [][]byte(nil)
+			mu.Unlock()
+			if failure == nil {
+				unsent, failure = d.loadShard(ctx, load, inKeyOrder(rows))
+			} else {
+				unsent = docsOf(rows)
 			}
-		}
-		if err != nil {
-			left = append(left, b.records...)
-		}
+			mu.Lock()
+			defer mu.Unlock()
+			left, err = append(left, unsent...), cmp.Or(err, failure)
+			return nil
+		})
 	}
+	_ = calls.Wait() // None fails.
 	return left, err
 }
 
-func batchByShard(table *api.Table, records [][]byte) (batches []*loadBatch, _ error) {
-	const maxRecords = 4096 // A node refuses a message with many more fields.
-	open := map[int]*loadBatch{}
-	for _, doc := range records {
-		key, err := schema.Key(table, doc)
+func (d *Dispatcher) loadShard(ctx context.Context, load Load, rows []loadRow) (left [][]byte, err error) {
+	// A try that comes late must not undo a later load. So each replaces only what was there before the first was sent.
+	var through api.LSN
+	if load.Replaces {
+		var reply *api.WriteReply
+		reply, err = d.sendLoad(ctx, spanOf(rows), &api.LoadRequest{Table: load.Table})
+		through = reply.GetVersion()
+	}
+	for len(rows) > 0 && err == nil {
+		n := 0
+		for size := 0; n < min(len(rows), maxLoadRecords) && size < loadBytes; n++ {
+			size += len(rows[n].doc)
+		}
+		var reply *api.WriteReply
+		reply, err = d.sendLoad(ctx, spanOf(rows[:n]), &api.LoadRequest{Table: load.Table, Records: docsOf(rows[:n]), ReplacesThrough: through})
 		if err != nil {
+			break
+		} else if load.Loaded != nil {
+			load.Loaded(reply.GetToken(), rows[0].doc)
+		}
+		rows = rows[n:]
+	}
+	if load.Records = docsOf(rows); errors.Is(err, errResharded) {
+		return d.Load(ctx, load)
+	}
+	return load.Records, err
+}
+
+// CheckLoaded returns INVALID if a table that does not serve yet has lost the load of a token. The partition is that of one of its records.
+func (d *Dispatcher) CheckLoaded(ctx context.Context, id api.TableID, partition []byte, token string) error {
+	table, err := d.loadedTable(ctx, id)
+	if err != nil {
+		return err
+	}
+	hashed := &api.Table{Key: table.Key[:cmp.Or(int(table.PartitionFields), len(table.Key))]}
+	key, err := schema.Key(hashed, partition)
+	if err == nil {
+		hash := schema.RecordHash(hashed, key)
+		_, err = d.sendLoad(ctx, &api.HashSpan{First: hash, Last: hash}, &api.LoadRequest{Table: id, Tokens: []string{token}})
+	}
+	return err
+}
+
+func (d *Dispatcher) sendLoad(ctx context.Context, span *api.HashSpan, req *api.LoadRequest) (reply *api.WriteReply, _ error) {
+	err := d.loads.Do(ctx, func(ctx context.Context) error {
+		k := d.newCall()
+		k.request.Load = req
+		answer, err := k.doAtSpan(ctx, span, func(view *topology.View) (*api.Table, error) { return undropped(view, req.Table) })
+		reply = answer.GetWrite()
+		return err
+	})
+	return reply, err
+}
+
+func (d *Dispatcher) loadedTable(ctx context.Context, id api.TableID) (table *api.Table, _ error) {
+	if err := d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) (err error) {
+		table, err = undropped(view, id)
+		return err
+	}); err != nil {
+		return nil, WithCause(ctx, err)
+	}
+	return table, nil
+}
+
+func undropped(view *topology.View, id api.TableID) (*api.Table, error) {
+	if table := view.Table(id); table != nil && !table.Dropping {
+		return table, nil
+	}
+	return nil, &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE, Message: "the table has been dropped"}
+}
+
+// rowsByShard leaves out the shards that get nothing.
+func rowsByShard(table *api.Table, records [][]byte) ([][]loadRow, error) {
+	rows, places := make([]loadRow, len(records)), make([]int, len(records))
+	parallel.For(len(records), func(i int) {
+		if key, err := schema.Key(table, records[i]); err == nil {
+			rows[i] = loadRow{key, records[i], schema.RecordHash(table, key)}
+			places[i] = topology.Locate(table.Ranges, rows[i].hash)
+		}
+	})
+	counts, shards := make([]int, len(table.Ranges)), make([][]loadRow, len(table.Ranges))
+	for _, at := range places {
+		counts[at]++
+	}
+	for i, at := range places {
+		if rows[i].key == nil {
+			_, err := schema.Key(table, records[i])
 			return nil, err
 		}
-		hash := schema.RecordHash(table, key)
-		at := topology.Locate(table.Ranges, hash)
-		b := open[at]
-		if b == nil || b.bytes >= loadBytes || len(b.records) == maxRecords {
-			b = &loadBatch{span: &api.HashSpan{First: math.MaxUint64}}
-			open[at], batches = b, append(batches, b)
-		}
-		b.span.First, b.span.Last = min(b.span.First, hash), max(b.span.Last, hash)
-		b.records, b.bytes = append(b.records, doc), b.bytes+len(doc)
+		shards[at] = append(slices.Grow(shards[at], counts[at]-len(shards[at])), rows[i])
 	}
-	return batches, nil
+	return slices.DeleteFunc(shards, func(rows []loadRow) bool { return rows == nil }), nil
+}
+
+// inKeyOrder keeps the last row of each key. One shard's commands then have ranges of keys that lie apart.
+func inKeyOrder(rows []loadRow) []loadRow {
+	slices.SortStableFunc(rows, func(a, b loadRow) int { return bytes.Compare(a.key, b.key) })
+	last := rows[:0]
+	for i, row := range rows {
+		if i+1 == len(rows) || !bytes.Equal(row.key, rows[i+1].key) {
+			last = append(last, row)
+		}
+	}
+	return last
+}
+
+func docsOf(rows []loadRow) [][]byte {
+	docs := make([][]byte, len(rows))
+	for i, row := range rows {
+		docs[i] = row.doc
+	}
+	return docs
+}
+
+func spanOf(rows []loadRow) *api.HashSpan {
+	span := &api.HashSpan{First: math.MaxUint64}
+	for _, row := range rows {
+		span.First, span.Last = min(span.First, row.hash), max(span.Last, row.hash)
+	}
+	return span
 }

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A block is a range of keys, with all the pairs that a state has in it. Each key and value is behind its length.
+// A block is a range of keys, with a kv.Table of all that a state has in it.
 
 const (
 	// A chunk that is compared is cut into so many blocks, one for each bit of the answer. They are small,
@@ -19,16 +17,6 @@ const (
 	// Clients choose what records hold, so the digest has to be one whose collisions nobody can find.
 	digestBytes = 16
 )
-
-func appendPair(pairs, key, value []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendBytes(pairs, key), value)
-}
-
-func nextPair(pairs []byte) (key, value, rest []byte) {
-	key, n := protowire.ConsumeBytes(pairs)
-	value, m := protowire.ConsumeBytes(pairs[n:])
-	return key, value, pairs[n+m:]
-}
 
 func digest(pairs []byte) []byte {
 	sum := sha256.Sum256(pairs)
@@ -45,7 +33,7 @@ func endOf(b *wire.SnapshotBlock) []byte {
 
 // readBlocks returns about a chunk of a state from a key on, in at most so many blocks. They leave out the position.
 func (s *Site) readBlocks(state kv.Reader, from []byte, count int) (blocks []*wire.SnapshotBlock, size int) {
-	pairs, begin := make([]byte, 0, s.ChunkBytes+s.ChunkBytes/32), 0
+	pairs, begin := make(kv.Table, 0, s.ChunkBytes+s.ChunkBytes/32), 0
 	end := func(key []byte) {
 		blocks = append(blocks, &wire.SnapshotBlock{Start: from, End: key, Pairs: pairs[begin:]})
 		from, begin = key, len(pairs)
@@ -57,7 +45,7 @@ func (s *Site) readBlocks(state kv.Reader, from []byte, count int) (blocks []*wi
 			atEnd = !full
 		}
 		if atEnd && !bytes.Equal(key, s.PositionKey) {
-			pairs = appendPair(pairs, key, value)
+			pairs = pairs.With(key, value)
 		}
 		return atEnd
 	})
@@ -78,7 +66,7 @@ func digestsOf(blocks []*wire.SnapshotBlock) []*wire.SnapshotBlock {
 
 // compare returns a bit for each of some adjoining blocks whose digest is not that of what a space holds there.
 func compare(held kv.Reader, blocks []*wire.SnapshotBlock) (differing uint64) {
-	var pair []byte
+	var pair kv.Table
 	at, hash := 0, sha256.New()
 	endBlock := func() {
 		if !bytes.Equal(hash.Sum(pair[:0])[:digestBytes], blocks[at].Digest) {
@@ -91,7 +79,7 @@ func compare(held kv.Reader, blocks []*wire.SnapshotBlock) (differing uint64) {
 		for at < len(blocks)-1 && bytes.Compare(key, blocks[at].End) >= 0 {
 			endBlock()
 		}
-		pair = appendPair(pair[:0], key, value)
+		pair = pair[:0].With(key, value)
 		hash.Write(pair)
 		return true
 	})
@@ -103,10 +91,10 @@ func compare(held kv.Reader, blocks []*wire.SnapshotBlock) (differing uint64) {
 
 // replace puts a block in the place of what a space held in its range, if it held anything. It returns the block's last key.
 func replace(filler kv.Filler, held kv.Reader, b *wire.SnapshotBlock) (last []byte) {
-	pairs := b.Pairs
+	pairs := kv.Table(b.Pairs)
 	addThrough := func(limit []byte) {
 		for len(pairs) > 0 {
-			key, value, rest := nextPair(pairs)
+			key, value, rest := pairs.First()
 			if limit != nil && bytes.Compare(key, limit) > 0 {
 				return
 			}

@@ -53,6 +53,13 @@ func (t *touched) Set(key, value []byte) {
 	t.Space.Set(key, value)
 }
 
+func (t *touched) Ingest(table kv.Table) {
+	for key := range table.All {
+		t.keys = protowire.AppendBytes(t.keys, key)
+	}
+	t.Space.Ingest(table)
+}
+
 func (t *touched) Delete(key []byte) {
 	if key[0] != movePrefix {
 		t.keys = protowire.AppendBytes(t.keys, key)

@@ -49,6 +49,7 @@ type leader struct {
 	retainer    retainer
 	trimmer     trimmer
 	purger      purger
+	loader      loader
 	expirer     expiry.Expirer
 	aggregator  aggregate.Aggregator
 	backfills   *backfills
@@ -99,6 +100,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l.retainer = retainer{leader: l}
 	l.trimmer = trimmer{leader: l}
 	l.purger = purger{leader: l}
+	l.loader = loader{leader: l}
 	l.backfills = newBackfills(l)
 	l.expirer = expiry.New(term, l, m.options.Timers, m.options.CacheBytes)
 	if m.state.Unreconciled {
@@ -168,7 +170,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_BulkWrite:
 		bulkwrite.Serve(l.term, req, op.BulkWrite, l.Serve)
 	case *wire.Request_Load:
-		l.serveLoad(req, op.Load)
+		l.loader.serve(req, op.Load)
 	default:
 		req.Fail(api.Errorf(api.Error_INVALID, "shard %d is a base shard, and does not take this request", l.id))
 	}

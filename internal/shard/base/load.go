@@ -2,20 +2,20 @@ package base
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/wire"
-	"github.com/ledgerline/ledgerline/record"
 )
 
-// A table that is being restored takes its records many at a time, and serves nobody else. A restore gives each key one
-// record, and a key that has one keeps it. So a load may be repeated in any order, and needs no latch, no request id
-// and no result. It comes before the table's first build, so it has no mutations. One that is late finds a later
-// definition, and does nothing.
+// A table that is being restored or imported takes its records many at a time, and serves nobody else. A key that has a
+// record keeps it, unless the load names a version that was current before the load was first sent. So a load may be
+// repeated in any order, and needs no latch, no request id and no result. It comes before the table's first build, so it
+// has no mutations. One that is late finds a later definition, and does nothing.
+//
+// The leader makes a sorted table of each load, off the lane (loadtable.go), and every replica ingests that from the log.
 
 // loadCopies is how many times over a load is held beyond its request, until it has been applied.
 const loadCopies = 3
@@ -30,111 +30,134 @@ func isClients(req *shard.Request) bool {
 	return false
 }
 
-// serveLoad takes the lane's spare time, since other tables may be in use.
-func (l *leader) serveLoad(req *shard.Request, op *api.LoadRequest) {
-	l.term.Background(func(finish func()) {
-		load, err := l.checkLoad(op)
-		if err != nil || req.Answered() {
-			finish()
-			req.Fail(err)
-			return
-		}
-		release, charged := req.ReserveBeyond(l.term, min(loadCopies*load.SizeVT(), maxCharge))
-		if !charged {
-			finish()
-			return
-		}
-		l.propose(&wire.BaseCommand{Load: load}, func(result any) {
-			release()
-			if finish(); result.(bool) {
-				req.Reply(&wire.Reply{})
+// loader serves a shard's loads one at a time, since each table rests on the records that the last one has left.
+type loader struct {
+	leader *leader
+	// The first is under way. Open requests bound them.
+	waiting []*shard.Request
+}
+
+func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
+	l := ld.leader
+	if len(op.Records) == 0 {
+		l.term.Barrier(req, func() {
+			if err := l.reads.checkTokens(op.Tokens); err != nil {
+				req.Fail(shard.AsError(err))
 			} else {
-				l.Serve(req)
+				ld.reply(req)
+			}
+		})
+	} else if ld.waiting = append(ld.waiting, req); len(ld.waiting) == 1 {
+		ld.queue()
+	}
+}
+
+// queue takes the lane's spare time, since other tables may be in use.
+func (ld *loader) queue() {
+	ld.leader.term.Build(func(finish func()) {
+		ld.load(ld.waiting[0], func() {
+			ld.waiting = slices.DeleteFunc(ld.waiting, (*shard.Request).Answered)
+			if finish(); len(ld.waiting) > 0 {
+				ld.queue()
 			}
 		})
 	})
 }
 
-func (l *leader) checkLoad(op *api.LoadRequest) (*wire.Load, *api.Error) {
-	switch {
-	case l.closed():
-		return nil, l.gone()
-	case !l.table.Restoring || len(l.builds) > 0:
-		return nil, api.Errorf(api.Error_CONDITION_FAILED,
-			"table %q is not being restored, or has begun to build its indexes", l.table.Name)
-	case l.fullDisks.own != nil:
-		return nil, l.fullDisks.refusal(l.fullDisks.own)
+// load leaves the request unanswered if the shard has changed under its table, and it then gets another turn.
+func (ld *loader) load(req *shard.Request, done func()) {
+	l, op := ld.leader, req.GetLoad()
+	if err := ld.refusal(); err != nil || req.Answered() {
+		req.Fail(err)
+		done()
+		return
 	}
-	load, rows := &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline}, make([]wire.Row, len(op.Records))
-	for i, doc := range op.Records {
-		key, err := l.checkLoaded(doc)
-		if err := l.owns(key, err); err != nil {
-			return nil, err
+	release, charged := req.ReserveBeyond(l.term, min(loadCopies*op.SizeVT(), maxCharge))
+	if !charged {
+		done()
+		return
+	}
+	t := &loadTable{
+		LoadRequest: op, shard: l.id, prepared: l.prepared, firstHash: l.firstHash, lastHash: l.lastHash, lastKey: l.state.LastKey,
+		patchBytes: l.options.PatchBytes, asRows: !l.hasFormat6(), command: &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline},
+	}
+	if !t.asRows {
+		t.command.Version = l.nextLSN()
+	}
+	l.term.ReadAside(t.make, func() {
+		if err := cmp.Or(t.refusal, ld.refusal()); err != nil {
+			req.Fail(err)
+			release()
+			done()
+			return
 		}
-		rows[i].Key, rows[i].Value = key, doc
-		load.Records = append(load.Records, &rows[i])
-	}
-	return load, nil
+		l.propose(&wire.BaseCommand{Load: t.command}, func(applied any) {
+			if release(); applied.(bool) {
+				ld.reply(req)
+			}
+			done()
+		})
+	})
 }
 
-func (m *machine) checkLoaded(doc []byte) (key []byte, err error) {
-	defer contain.Panic(contain.As(&err))
-	if err = record.Check(doc); err == nil {
-		key, err = schema.Key(m.table, doc)
+func (ld *loader) refusal() *api.Error {
+	switch l := ld.leader; {
+	case l.closed():
+		return l.gone()
+	case !l.table.Restoring || len(l.builds) > 0:
+		return api.Errorf(api.Error_CONDITION_FAILED,
+			"table %q takes no loads, since it serves or has begun to build its indexes", l.table.Name)
+	case l.fullDisks.own != nil:
+		return l.fullDisks.refusal(l.fullDisks.own)
 	}
-	for at := 0; at < len(m.locals) && err == nil; at++ {
-		_, err = m.localRow(at, key, doc)
-	}
-	return key, err
+	return nil
 }
 
-// loadRecords gives them all one version. It returns false if the table's definition has changed under them.
+func (ld *loader) reply(req *shard.Request) {
+	l := ld.leader
+	loaded := &api.WriteReply{Version: l.state.Lsn, Token: l.tokenOf(&wire.IdempotencyRecord{Version: l.state.Lsn})}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Write{Write: loaded}})
+}
+
+// nextLSN returns the one that takeLSN would move on to.
+func (m *machine) nextLSN() api.LSN {
+	return m.state.Lsn + termLSNs*api.LSN(m.state.Resolved.GetTerm()-m.state.WrittenIn) + 1
+}
+
+// loadRecords gives them all one version. It returns false if the definition or the records have changed under them.
 func (m *machine) loadRecords(load *wire.Load) bool {
-	if load.TableVersion != m.table.Version {
+	if load.TableVersion != m.table.Version || load.Version != 0 && load.Version != m.nextLSN() {
 		return false
 	}
-	m.enterTimeline(load.Timeline)
-	m.skipForTerm(m.state.Resolved.GetTerm())
-	m.state.Lsn++
+	m.takeLSN(load.Timeline)
 	if m.state.Dirty != nil {
 		defer m.logDirtyRows()()
 	}
-	vacant := m.allVacant(load.Records)
-	for _, row := range load.Records {
-		if m.beyondAll(row.Key) {
-			m.state.LastKey = row.Key
-		} else if !vacant && m.space.Get(m.rowKey(recordPrefix, row.Key)) != nil {
-			continue
-		}
-		m.state.Rows++
-		m.stored = wire.Stored{Version: m.state.Lsn, Record: row.Value, Patchable: len(row.Value) >= m.options.PatchBytes}
-		m.set(m.rowKey(recordPrefix, row.Key), &m.stored)
-		for at := range m.locals {
-			if entry, _ := m.localRow(at, row.Key, row.Value); entry != nil {
-				m.space.Set(entry, []byte{1})
-			}
-		}
+	m.space.Ingest(load.Table)
+	if m.state.Rows += load.Added; m.beyondAll(load.LastKey) {
+		m.state.LastKey = bytes.Clone(load.LastKey)
 	}
-	m.state.LastKey = bytes.Clone(m.state.LastKey)
+	for _, row := range load.Records {
+		m.loadRow(row)
+	}
 	return true
 }
 
-// allVacant reports whether one look at the space shows that none of some rows has a record. A backup's files are in key
-// order, but several of a shard are loaded at once. Without this, each replica would read for each row that is overtaken.
-func (m *machine) allVacant(rows []*wire.Row) (vacant bool) {
-	for i := 1; i < len(rows); i++ {
-		if bytes.Compare(rows[i-1].Key, rows[i].Key) >= 0 {
-			return false
+// loadRow is for the commands of data format 5.
+func (m *machine) loadRow(row *wire.Row) {
+	if m.beyondAll(row.Key) {
+		m.state.LastKey = bytes.Clone(row.Key)
+	} else if m.space.Get(m.rowKey(recordPrefix, row.Key)) != nil {
+		return
+	}
+	m.state.Rows++
+	m.stored = wire.Stored{Version: m.state.Lsn, Record: row.Value, Patchable: len(row.Value) >= m.options.PatchBytes}
+	m.set(m.rowKey(recordPrefix, row.Key), &m.stored)
+	for at := range m.locals {
+		if entry, _ := localRow(m.locals, at, row.Key, row.Value); entry != nil {
+			m.space.Set(entry, []byte{1})
 		}
 	}
-	if vacant = true; len(rows) > 0 && !m.beyondAll(rows[0].Key) {
-		prefix, last := []byte{recordPrefix}, rows[len(rows)-1].Key
-		m.space.Scan(slices.Concat(prefix, rows[0].Key), slices.Concat(prefix, last, []byte{0}), false, func(_, _ []byte) bool {
-			vacant = false
-			return false
-		})
-	}
-	return vacant
 }
 
 // maxAfterVersion is the highest version above which a restored table begins. It leaves the room that eras need.

@@ -14,11 +14,11 @@ import (
 // a key: a query reads each row's record, which is near. So a write that moves no entry costs the index nothing.
 
 // localRow returns the key in the space of a record's entry in one local index, or nil if it has none.
-func (m *machine) localRow(at int, key, doc []byte) ([]byte, error) {
+func localRow(locals []*schema.Index, at int, key, doc []byte) ([]byte, error) {
 	if len(doc) == 0 {
 		return nil, nil
 	}
-	e, ok, err := m.locals[at].Entry(doc, key)
+	e, ok, err := locals[at].Entry(doc, key)
 	if !ok {
 		return nil, err
 	}
@@ -31,8 +31,8 @@ func (l *leader) addLocalRows(c *wire.Commit, old []byte) *api.Error {
 		if err := x.CheckTypes(old, c.Record); err != nil {
 			return shard.AsError(err)
 		}
-		before, _ := l.localRow(at, c.Key, old) // The index is as old as the record, so that was indexable.
-		after, err := l.localRow(at, c.Key, c.Record)
+		before, _ := localRow(l.locals, at, c.Key, old) // The index is as old as the record, so that was indexable.
+		after, err := localRow(l.locals, at, c.Key, c.Record)
 		switch {
 		case err != nil:
 			return shard.AsError(err)

@@ -51,6 +51,8 @@ type Space interface {
 	Set(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(lo, hi []byte)
+	// Ingest writes all of a table's pairs.
+	Ingest(Table)
 	// Pending returns how many bytes have been written since the last Commit.
 	Pending() int
 	Commit()

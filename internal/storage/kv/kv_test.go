@@ -215,6 +215,17 @@ func (r *rig) step(i int) {
 		if s.Pending() < len(value) {
 			r.t.Fatalf("%d bytes are pending after a write of %d", s.Pending(), len(value))
 		}
+	case n < 410:
+		pairs, table := contents{}, kv.Table{}
+		for range r.rng.IntN(200) {
+			pairs[string(r.key())] = strings.Repeat("t", r.rng.IntN(3)*r.rng.IntN(3000))
+		}
+		for _, key := range slices.Sorted(maps.Keys(pairs)) {
+			table, written[key] = table.With([]byte(key), []byte(pairs[key])), pairs[key]
+		}
+		maps.DeleteFunc(written, func(_, value string) bool { return value == "" })
+		s.Ingest(table)
+		clear(table)
 	case n < 480:
 		key := r.key()
 		delete(written, string(key))

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times import, export, backup and restore of a table of orders with two indexes, on three nodes on this machine.
+# Times an offline and an ordinary import, export, backup and restore of a table of orders with two indexes, on three nodes on this machine.
 #
 #   bench/bulk.sh BINARY [ROWS [SHARDS]]
 #
@@ -64,11 +64,13 @@ run() {
   taskset -c "$node_cpus-$(($(nproc) - 1))" "$binary" "$@" &>command.log || { tail -n 5 command.log >&2 && false; }
 }
 
-measure() {
+measure() { measure_as "$1" run "$@"; }
+
+measure_as() {
   local began ticks
   sync # Otherwise this command would share the disk with what the last one wrote.
   began=$EPOCHREALTIME ticks=$(node_ticks)
-  run "$@"
+  "${@:2}"
   awk -v name="$1" -v rows="$rows" -v began="$began" -v ended="$EPOCHREALTIME" -v ticks=$(($(node_ticks) - ticks)) \
     -v hertz="$(getconf CLK_TCK)" -v disk="$(du -s --block-size 1GB . 2>/dev/null)" 'BEGIN {
     printf "%s: %.1f s, %d rows/s, %.1f us of server CPU a row, %d GB on disk\n",
@@ -77,11 +79,28 @@ measure() {
 }
 
 imported=$(print_orders | tee orders.jsonl | checksum)
+create_indexes() {
+  run index create orders open_by_merchant --partition merchant_id --sort created_at --where status=open \
+    --include buyer_id,total --shards $(((shards + 3) / 4)) &
+  run index create orders by_buyer --partition buyer_id --sort created_at --shards $(((shards + 7) / 8))
+  wait $!
+}
+
+import_offline() {
+  run import orders orders.jsonl
+  run table open orders
+  create_indexes
+}
+
+start_cluster
+run table create orders --shards "$shards" --offline
+measure_as "offline import" import_offline
+rm orders.jsonl.imported
+stop_cluster
+
 start_cluster
 run table create orders --shards "$shards"
-run index create orders open_by_merchant --partition merchant_id --sort created_at --where status=open \
-  --include buyer_id,total --shards $(((shards + 3) / 4))
-run index create orders by_buyer --partition buyer_id --sort created_at --shards $(((shards + 7) / 8))
+create_indexes
 measure import orders orders.jsonl
 rm orders.jsonl
 measure export orders exported.jsonl

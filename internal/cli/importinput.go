@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/cli/bulk"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 // importInput is what an import reads, and the flags that say how.
@@ -91,7 +92,7 @@ func (in *importInput) openFormat(table *api.Table, held heldKinds, at bulk.Posi
 		flag, _, _ := strings.Cut(in.dialect()[0], "=")
 		return nil, fmt.Errorf("%s is only for CSV; add --format csv if that is what the input is", flag)
 	case in.file != nil: // A file that is malformed anywhere is refused before anything is written.
-		items, err := in.openJSON(format, at)
+		items, err := in.openJSON(format, table, at)
 		if err == nil {
 			err = bulk.Check(items)
 		}
@@ -99,15 +100,19 @@ func (in *importInput) openFormat(table *api.Table, held heldKinds, at bulk.Posi
 			return nil, err
 		}
 	}
-	return in.openJSON(format, at)
+	return in.openJSON(format, table, at)
 }
 
-func (in *importInput) openJSON(format bulk.Format, at bulk.Position) (bulk.Source, error) {
+func (in *importInput) openJSON(format bulk.Format, table *api.Table, at bulk.Position) (bulk.Source, error) {
 	input, err := in.fromStart()
 	if err != nil {
 		return nil, err
 	}
-	return bulk.OpenJSON(input, format, in.name, at)
+	items, err := bulk.OpenJSON(input, format, in.name, at)
+	if err == nil && (in.file != nil || topology.Offline(table)) { // Somebody may be waiting for a stream's lines in a table that serves.
+		items = bulk.ReadAhead(items)
+	}
+	return items, err
 }
 
 func (in *importInput) openCSV(table *api.Table, held heldKinds, at bulk.Position) (bulk.Source, error) {

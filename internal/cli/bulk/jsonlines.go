@@ -25,6 +25,7 @@ const (
 // It stops for good where the input is malformed. A line after that can be a sound object and yet be part of a larger
 // value, such as an item of an order. To put it would overwrite the record that happens to have its key.
 type jsonLines struct {
+	lines  *lineReader
 	input  bounded
 	parser *jsontext.Decoder
 	decode decoder
@@ -35,7 +36,8 @@ type jsonLines struct {
 
 func newJSONLines(input io.Reader, decode decoder) *jsonLines {
 	j := &jsonLines{decode: decode}
-	j.input.input = &lineReader{input: bufio.NewReader(input), tee: &j.unused}
+	j.lines = &lineReader{input: bufio.NewReader(input), tee: &j.unused}
+	j.input.input = j.lines
 	j.parser = newParser(&j.input)
 	return j
 }

@@ -12,9 +12,12 @@ import (
 
 var errHalfCharacter = errors.New("the input is UTF-16 with half a character in it, as when text is cut short; mend it, or save it as UTF-8")
 
+// readBytes spares the input most of the calls, since a transformer asks for only 4 KB at a time.
+const readBytes = 256 << 10
+
 // asText returns an input in UTF-8. A byte order mark may say that it is in UTF-16.
 func asText(input io.Reader) *bufio.Reader {
-	return bufio.NewReader(transform.NewReader(input, lossless{unicode.BOMOverride(transform.Nop)}))
+	return bufio.NewReader(transform.NewReader(bufio.NewReaderSize(input, readBytes), lossless{unicode.BOMOverride(transform.Nop)}))
 }
 
 // lossless fails where a decoder has put U+FFFD for something else. The library has no such

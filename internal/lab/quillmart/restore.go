@@ -34,12 +34,12 @@ func (s Shop) Restore(ctx context.Context, loader Loader, l Layout, data *Data) 
 	r := restorer{Shop: s, loader: loader, data: data}
 	accounts, orders := l.tables()
 	account := func(id int64) record.Doc { return data.Account(id).Doc() }
-	if err := r.restore(ctx, accounts, l.EmailIndex(), data.Accounts, account); err != nil {
-		return fmt.Errorf("loading %s: %w", Accounts, err)
-	}
 	order := func(id int64) record.Doc { return data.Order(id).Doc() }
-	if err := r.restore(ctx, orders, l.MerchantIndex(), data.Orders, order); err != nil {
-		return fmt.Errorf("loading %s: %w", Orders, err)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return r.restore(ctx, accounts, l.EmailIndex(), data.Accounts, account) })
+	both.Go(func() error { return r.restore(ctx, orders, l.MerchantIndex(), data.Orders, order) })
+	if err := both.Wait(); err != nil {
+		return fmt.Errorf("loading the shop: %w", err)
 	}
 	return nil
 }

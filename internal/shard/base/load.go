@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
 
 // queue takes the lane's spare time, since other tables may be in use.
 func (ld *loader) queue() {
-	ld.leader.term.Build(func(finish func()) {
+	ld.leader.term.Schedule(cause.Bulk, ld.waiting[0], func(finish func()) {
 		ld.load(ld.waiting[0], func() {
 			ld.waiting = slices.DeleteFunc(ld.waiting, (*shard.Request).Answered)
 			if finish(); len(ld.waiting) > 0 {

@@ -91,8 +91,8 @@ type moment struct {
 	tables model
 	// lost says that the cluster was rolled back before the next cut, and newcomer that it made a table before that.
 	lost, newcomer bool
-	// nearRollback says that no two cuts lie between it and one, so that the backup may doubt it.
-	nearRollback bool
+	// nearPowerCut says that no two cuts lie between it and one, so that the backup may doubt it.
+	nearPowerCut bool
 }
 
 // story makes random changes to a cluster and to its model, and remembers the moment after each.
@@ -152,7 +152,7 @@ func (s *story) play(steps ...func()) {
 func (s *story) remember() {
 	const margin = 20 * time.Millisecond // The cluster's time may differ a little from this machine's.
 	time.Sleep(margin)
-	s.moments = append(s.moments, moment{at: time.Now(), tables: s.tables.clone(), nearRollback: s.cutsInDoubt > 0})
+	s.moments = append(s.moments, moment{at: time.Now(), tables: s.tables.clone(), nearPowerCut: s.cutsInDoubt > 0})
 	time.Sleep(margin)
 }
 
@@ -239,6 +239,7 @@ func (s *story) passingTable() {
 // rolledBack loses some changes that the backup has, and some that it has yet to read.
 func (s *story) rolledBack() {
 	putBack, earlier := s.copyDisks(), s.tables.clone()
+	s.notePowerCut()
 	s.play(s.toggleIndex, s.toggleExpiry, s.cut)
 	putBack()
 	s.tables = earlier
@@ -246,7 +247,14 @@ func (s *story) rolledBack() {
 		t.copied = false
 	}
 	for i := s.uncut; i < len(s.moments); i++ {
-		s.moments[i].lost, s.moments[i].nearRollback = true, true
+		s.moments[i].lost = true
+	}
+	s.notePowerCut()
+}
+
+func (s *story) notePowerCut() {
+	for i := s.uncut; i < len(s.moments); i++ {
+		s.moments[i].nearPowerCut = true
 	}
 	s.cutsInDoubt = 2
 }
@@ -286,7 +294,7 @@ func (s *story) prune() {
 
 func (s *story) checkRestore(m moment) {
 	s.place.left.Store(1 + s.random.Int64N(8))
-	options := backup.RestoreOptions{At: m.at, Shards: 1, ResumeExpiry: true, AcceptLostWrites: m.nearRollback}
+	options := backup.RestoreOptions{At: m.at, Shards: 1, ResumeExpiry: true, AcceptLostWrites: m.nearPowerCut}
 	err := s.other.restore(s.place, options)
 	if errors.Is(err, errFaulty) {
 		err = s.other.restore(s.place, options)

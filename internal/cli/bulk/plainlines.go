@@ -52,8 +52,10 @@ func (p *plainLines) next() (item, error) {
 func (p *plainLines) readBlock() {
 	block := make([]byte, p.blockBytes)
 	held, err := copy(block, p.held), error(nil)
-	for n := 0; held < len(block) && err == nil; held += n {
+	for held < len(block) && err == nil {
+		var n int
 		n, err = p.input.Read(block[held:])
+		held += n
 	}
 	block = block[:held]
 	lines := slices.Collect(bytes.Lines(block[:bytes.LastIndexByte(block, '\n')+1]))

@@ -60,8 +60,9 @@ func (d *Dispatcher) Load(ctx context.Context, load Load) (left [][]byte, _ erro
 	for _, rows := range shards {
 		calls.Go(func() error {
 			mu.Lock()
-			failure, unsent := err, [][]byte(nil)
+			failure := err
 			mu.Unlock()
+			var unsent [][]byte
 			if failure == nil {
 				unsent, failure = d.loadShard(ctx, load, inKeyOrder(rows))
 			} else {

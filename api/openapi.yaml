@@ -434,6 +434,7 @@ components:
           properties: {gt: *optionalObject, gte: *optionalObject, lt: *optionalObject, lte: *optionalObject}
         prefix: *optionalObject
         order: {enum: [asc, desc, null]}
+        sum: {type: [array, "null"], maxItems: 8, uniqueItems: true, items: {type: string}, description: "With count, the fields to add up."}
         tokens: {type: [array, "null"], items: {type: string}, description: The page reflects the writes that returned these.}
         timeout_ms: *count
       examples:
@@ -529,6 +530,12 @@ components:
           where: {type: [object, "null"], maxProperties: 8}
           include: {type: [array, "null"], maxItems: 64, uniqueItems: true, items: *field}
           include_all: *flag
+          totals:
+            type: [array, "null"]
+            maxItems: 8
+            uniqueItems: true
+            items: *field
+            description: The index keeps a count for each value, and the sums of these fields. An empty list keeps only counts.
           each: {type: [string, "null"], description: "A partition field whose list or set gives an entry for each element."}
           types: *types
           local: *flag
@@ -649,6 +656,7 @@ components:
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         count: {type: integer, minimum: 0, description: "If it was asked for, in place of rows."}
+        sum: {type: object, additionalProperties: {type: number}, description: "If it was asked for, the exact sum of each field."}
         cursor: {type: string, minLength: 1, description: Absent on the last page.}
         previous_cursor: {type: string, description: "As the cursor of the same query, it gives the page before. Absent on the first page."}
         stopped_early: {type: boolean, description: "True if the page ended before it was full, perhaps with no row. The cursor goes on."}

@@ -35,6 +35,9 @@ type IndexSpec struct {
 	Include []string
 	// IncludeAll has the rows carry their whole record.
 	IncludeAll bool
+	// Totals, unless nil, has the index keep a count for each value, and the sums of these fields, which the rows then carry.
+	// An empty list keeps only counts. [Index.Totals] of a whole value is then as quick as a page, however many rows it has.
+	Totals []string
 	// Local keeps the entries with their records, so that the index is always current.
 	// Its partition must be the table's, and it must be among the [TableSpec]'s indexes.
 	Local bool
@@ -77,10 +80,14 @@ func (x Index) Create(ctx context.Context, spec IndexSpec) error {
 
 func (spec IndexSpec) definition() (*api.IndexDefinition, error) {
 	where, err := document(spec.Where)
+	var totals *api.Totals
+	if spec.Totals != nil {
+		totals = &api.Totals{Sum: spec.Totals}
+	}
 	return &api.IndexDefinition{
 		Partition: spec.Partition, Sort: spec.Sort, Where: where, Include: spec.Include, IncludeAll: spec.IncludeAll, Types: spec.Types,
 		Each: spec.Each, Unique: spec.Unique, Local: spec.Local, CaseInsensitive: spec.CaseInsensitive,
-		NoSpreading: spec.NoSpreading, CheckOnRead: spec.CheckOnRead, Shards: uint32(spec.Shards),
+		NoSpreading: spec.NoSpreading, CheckOnRead: spec.CheckOnRead, Shards: uint32(spec.Shards), Totals: totals,
 	}, err
 }
 

@@ -36,6 +36,8 @@ type Query struct {
 	// Inexact goes on from a cursor even if a row has moved across it, instead of failing. It is off since the walk may then miss or
 	// repeat that row. Turn it on to page through a list whose order keeps changing. See journal/indexes/exact-walks.md.
 	Inexact bool
+
+	sum []string
 }
 
 // Bound is one end of a range. The zero Bound leaves that end open.
@@ -86,13 +88,8 @@ func (x Index) Page(ctx context.Context, q Query) (Page, error) { return x.page(
 // Count returns how many rows there are in all the query's pages, without fetching them. It is no snapshot,
 // but a record that matches all along is counted once, however its sort fields change.
 func (x Index) Count(ctx context.Context, q Query) (uint64, error) {
-	q.Limit = min(q.Limit, 0) // Pages of a given size would not add up, since rows move between them.
-	return counted(q.Cursor, func(cursor string) (Page, error) {
-		q.Cursor = cursor
-		page, err := x.page(ctx, q, true)
-		q.After = nil
-		return page, err
-	})
+	totals, err := x.Totals(ctx, q)
+	return totals.Count, err
 }
 
 // Query yields the records of one partition, in the order of their keys. It is always current.
@@ -122,6 +119,7 @@ func (x Index) page(ctx context.Context, q Query, count bool) (Page, error) {
 	}
 	page := newPage(reply.Records, reply.Versions, reply.Cursor, reply.LagMs, reply.Count)
 	page.StoppedEarly, page.PreviousCursor, page.inexact = reply.StoppedEarly, reply.PreviousCursor, reply.Inexact
+	page.sums = reply.Sums
 	return page, nil
 }
 
@@ -131,7 +129,7 @@ func (q Query) request() (_ *api.QueryRequest, err error) {
 	}
 	req := &api.QueryRequest{
 		Descending: q.Descending, Limit: uint32(min(q.Limit, math.MaxInt32)), Full: q.Full, Project: q.Project, Cursor: q.Cursor, Tokens: q.Tokens,
-		Inexact: q.Inexact,
+		Inexact: q.Inexact, Sum: q.sum,
 	}
 	if req.Match, err = document(q.Match); err != nil {
 		return nil, err

@@ -39,6 +39,7 @@ type Page struct {
 	LagKnown bool
 
 	count   uint64
+	sums    []string
 	inexact bool
 }
 

@@ -7,6 +7,7 @@
 //	curl localhost:8080/login -d email=ADA@example.com
 //	curl -c jar localhost:8080/merchants/4/orders -d total=1990
 //	curl -b jar localhost:8080/merchants/4/orders
+//	curl -b jar localhost:8080/merchants/4/totals
 //	curl localhost:8080/merchants/4/items -d sku=pen -d price=250 -d left=1
 //	curl localhost:8080/checkout -d sku=pen -d account=ID
 package main
@@ -52,7 +53,7 @@ func createSchema(ctx context.Context, db *client.Client) error {
 		byEmail.Create(ctx, client.IndexSpec{Partition: []string{"email"}, Unique: true, CaseInsensitive: true}),
 		byMerchant.Create(ctx, client.IndexSpec{
 			Partition: []string{"merchant"}, Sort: []string{"created_at"},
-			Where: client.Fields{"status": "open"}, Include: []string{"total"},
+			Where: client.Fields{"status": "open"}, Totals: []string{"total"},
 		}),
 		byEmail.AwaitReady(ctx, nil),
 		byMerchant.AwaitReady(ctx, nil),

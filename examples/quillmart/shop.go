@@ -34,6 +34,7 @@ func (s shop) handler() http.Handler {
 	mux.Handle("POST /login", s.page(logIn))
 	mux.Handle("POST /merchants/{merchant}/orders", s.page(placeOrder))
 	mux.Handle("GET /merchants/{merchant}/orders", s.page(openOrders))
+	mux.Handle("GET /merchants/{merchant}/totals", s.page(openTotals))
 	mux.Handle("POST /orders/{id}/close", s.page(closeOrder))
 	mux.Handle("POST /merchants/{merchant}/items", s.page(offerItem))
 	mux.Handle("POST /checkout", s.page(checkOut))
@@ -78,6 +79,13 @@ func openOrders(db *client.Session, r *http.Request) (any, error) {
 	}
 	orders, err := client.Decode[order](page.Rows)
 	return map[string]any{"orders": orders, "cursor": page.Cursor}, err
+}
+
+// openTotals says how many orders are open and what they are worth. The index keeps both, so no order is read.
+func openTotals(db *client.Session, r *http.Request) (any, error) {
+	query := client.Query{Match: client.Fields{"merchant": r.PathValue("merchant")}}
+	totals, err := db.Table("shop_orders").Index("open_by_merchant").Totals(r.Context(), query, "total")
+	return map[string]any{"open_orders": totals.Count, "worth": totals.Sums["total"]}, err
 }
 
 // page gives each visitor a session, which travels in cookies. So any of the

@@ -53,7 +53,9 @@ func TestShop(t *testing.T) {
 	visit("POST", "/login?email=grace@example.com", http.StatusNotFound, "")
 	id := strings.Split(visit("POST", "/merchants/4/orders?total=1990", http.StatusOK, "open"), `"`)[3]
 	visit("GET", "/merchants/4/orders", http.StatusOK, id)
+	visit("GET", "/merchants/4/totals", http.StatusOK, `{"open_orders":1,"worth":1990}`)
 	visit("POST", "/orders/"+id+"/close", http.StatusOK, "closed")
+	visit("GET", "/merchants/4/totals", http.StatusOK, `{"open_orders":0,"worth":0}`)
 	visit("GET", "/merchants/4/orders", http.StatusOK, `"orders":[]`)
 
 	visit("POST", "/merchants/4/items?sku=pen&price=250&left=1", http.StatusOK, "pen")

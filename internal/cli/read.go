@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/client"
@@ -135,6 +136,30 @@ func (p printer) showCount(count uint64, err error) error {
 	return p.show(map[string]uint64{"count": count}, func() { p.say("%d", count) })
 }
 
+func (p printer) showTotals(ctx context.Context, index client.Index, q client.Query, sum []string) error {
+	if err := checkFieldLists(sum); err != nil {
+		return err
+	}
+	totals, err := index.Totals(ctx, q, sum...)
+	if err != nil {
+		return err
+	}
+	shown := struct {
+		Count uint64                    `json:"count"`
+		Sum   map[string]jsontext.Value `json:"sum"`
+		LagMS *uint32                   `json:"lag_ms"`
+	}{Count: totals.Count, Sum: map[string]jsontext.Value{}}
+	if totals.LagKnown {
+		shown.LagMS = new(uint32(totals.Lag.Milliseconds()))
+	}
+	heads, values := []any{"COUNT"}, []any{totals.Count}
+	for _, field := range sum {
+		shown.Sum[field] = jsontext.Value(totals.Sums[field])
+		heads, values = append(heads, "SUM OF "+plain(field)), append(values, totals.Sums[field].String())
+	}
+	return p.show(shown, func() { p.grid([][]any{append(heads, "LAG"), append(values, lag(shown.LagMS))}) })
+}
+
 func queryCommand() *cobra.Command {
 	var q client.Query
 	cmd := &cobra.Command{
@@ -144,6 +169,7 @@ func queryCommand() *cobra.Command {
 		Example: `  ledgerline query accounts by_email email=ada@example.com
   ledgerline query orders open_by_merchant merchant_id=4 --desc --limit 50
   ledgerline query orders open_by_merchant merchant_id=4 --from created_at=1700000000 --filter 'total>=100'
+  ledgerline query orders open_by_merchant merchant_id=4 --sum total
   ledgerline query messages room=lobby --prefix sent=2027-01 --count`,
 		Args: argsFrom(2, anyNumber),
 	}
@@ -159,6 +185,7 @@ func queryCommand() *cobra.Command {
 	flags.BoolVar(&q.Full, "full", false, "print whole records, not only the fields that the index keeps")
 	filter := flags.StringArray("filter", nil, "keep only rows that meet this CONDITION (may be repeated)")
 	count := flags.Bool("count", false, "print only how many rows there are in all pages")
+	sum := flags.StringSlice("sum", nil, "print that count, and the sums of these fields")
 	flags.StringSliceVar(&q.Project, "project", nil, "print only the values at these paths")
 	prefix := flags.StringArray("prefix", nil, "the first sort fields, as NAME=VALUE, of which the last need only begin so")
 	from := flags.StringArray("from", nil, "the lowest sort fields, as NAME=VALUE")
@@ -186,6 +213,9 @@ func queryCommand() *cobra.Command {
 		}
 		if q.Filter, err = parseConditions(*filter); err != nil {
 			return err
+		}
+		if len(*sum) > 0 {
+			return r.showTotals(ctx, index, q, *sum)
 		}
 		if *count {
 			q.Limit = 0

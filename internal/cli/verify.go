@@ -37,7 +37,8 @@ func indexVerifyCommand() *cobra.Command {
 		Use:   "verify TABLE INDEX",
 		Short: "Compare an index with its table, and mend what differs",
 		Long: `Reads every entry and every record while writes go on, and lists the entries that
-are missing, extra or have the wrong fields, and the records that cannot be indexed.
+are missing, extra or have the wrong fields, the records that cannot be indexed,
+and the values whose kept totals are not those of their entries.
 Lag is never taken for drift. The exit code is 1 if any drift is left.`,
 		Example: "  ledgerline index verify orders open_by_merchant\n  ledgerline index verify orders open_by_merchant --repair",
 		Args:    argsFrom(2, 2),

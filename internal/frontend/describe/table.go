@@ -106,6 +106,7 @@ type Definition struct {
 	Where           record.Doc `json:"where"`
 	Include         []string   `json:"include"`
 	IncludeAll      bool       `json:"include_all,omitzero"`
+	Totals          []string   `json:"totals,omitzero"`
 	Types           []Type     `json:"types,omitempty"`
 	Local           bool       `json:"local,omitzero"`
 	Unique          bool       `json:"unique"`
@@ -184,6 +185,9 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 		State:      "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused() || status.ReshardPaused,
 		Resharding:  newResharding(x.GetWantedShards(), status.ReshardProgress),
 		RowsScanned: status.RowsScanned, RowsTotal: status.RowsTotal, Intents: status.Intents, Failure: x.GetFailure(),
+	}
+	if kept := def.GetTotals(); kept != nil {
+		shown.Totals = append([]string{}, kept.Sum...)
 	}
 	if shown.Local {
 		shown.Shards = new(uint32(len(table.GetRanges())))

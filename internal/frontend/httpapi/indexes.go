@@ -28,11 +28,16 @@ func definition(d describe.Definition) (*api.IndexDefinition, error) {
 		return nil, err
 	}
 	types, err := describe.FieldTypes(d.Types)
+	var totals *api.Totals
+	if d.Totals != nil {
+		totals = &api.Totals{Sum: d.Totals}
+	}
 	return &api.IndexDefinition{
 		Partition: d.Partition, Sort: d.Sort, Where: d.Where, Include: d.Include, IncludeAll: d.IncludeAll, Types: types, Shards: shards,
 		Unique: d.Unique, Local: d.Local, CaseInsensitive: d.CaseInsensitive, NoSpreading: d.NoSpreading, CheckOnRead: d.CheckOnRead,
 		PlainNames: d.PlainNames,
 		Each:       d.Each,
+		Totals:     totals,
 	}, err
 }
 

@@ -26,6 +26,7 @@ type queryBody struct {
 	Prefix record.Doc `json:"prefix"`
 	Order  *string    `json:"order"`
 	Tokens []string   `json:"tokens"`
+	Sum    []string   `json:"sum"`
 }
 
 type sortRange struct {
@@ -41,6 +42,7 @@ func (s server) query(c call, t target, b queryBody) {
 		c.answer(nil, err)
 		return
 	}
+	showSums := b.Count && b.Sum != nil
 	s.backend.QueryThen(c.ctx, req, func(reply *api.QueryReply, err error) {
 		if err != nil {
 			c.answer(nil, err)
@@ -49,7 +51,7 @@ func (s server) query(c call, t target, b queryBody) {
 		c.answer(page{
 			records: reply.Records, versions: reply.Versions, cursor: reply.Cursor, stoppedEarly: reply.StoppedEarly,
 			count: reply.Count, showCount: req.Count, lag: reply.LagMs, showLag: true, previous: reply.PreviousCursor,
-			inexact: reply.Inexact,
+			inexact: reply.Inexact, summed: req.Sum, sums: reply.Sums, showSums: showSums,
 		}, nil)
 	})
 }
@@ -69,6 +71,7 @@ func (b queryBody) request(t target) (*api.QueryRequest, error) {
 		Lower: bound(b.Range.GT, b.Range.GTE), Upper: bound(b.Range.LT, b.Range.LTE),
 		Descending: b.Order != nil && *b.Order == "desc", Tokens: b.Tokens, Cursor: b.Cursor, Inexact: b.Inexact,
 		Filter: filter.Conjuncts(), Limit: b.Limit, Full: b.Full, After: b.After, Project: b.Project, Count: b.Count, MaxBytes: b.MaxBytes,
+		Sum: b.Sum,
 	}, err
 }
 

@@ -6,6 +6,8 @@ import (
 	"encoding/base64"
 	"strconv"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -55,6 +57,9 @@ type page struct {
 	count              uint64
 	lag                *uint32
 	showCount, showLag bool
+	// sums has a number for each of the summed fields.
+	summed, sums []string
+	showSums     bool
 }
 
 func (p page) size() (bytes int) {
@@ -91,6 +96,17 @@ func (p page) appendJSON(dst []byte) []byte {
 	}
 	if p.showCount {
 		dst = strconv.AppendUint(append(dst, `,"count":`...), p.count, 10)
+	}
+	if p.showSums {
+		dst = append(dst, `,"sum":{`...)
+		for i, sum := range p.sums {
+			if i > 0 {
+				dst = append(dst, ',')
+			}
+			dst, _ = jsontext.AppendQuote(dst, p.summed[i]) // It is valid UTF-8.
+			dst = append(append(dst, ':'), sum...)
+		}
+		dst = append(dst, '}')
 	}
 	if p.showLag && p.lag == nil {
 		dst = append(dst, `,"lag_ms":null`...)

@@ -36,6 +36,7 @@ const (
 	P5       Promise = "P5"       // A page is as complete as its lag says.
 	P6       Promise = "P6"       // P2 to P5, for an index built under writes.
 	Paging   Promise = "paging"   // Pages are in order and full, and neither skip nor repeat.
+	Totals   Promise = "totals"   // A count and its sums are those of a page that keeps P3 to P5.
 	Changes  Promise = "changes"  // A feed has every change once and in order, and any moment of it is a state that could have been.
 	Audit    Promise = "audit"    // In the end all serves, and indexes equal tables.
 	Progress Promise = "progress" // Enough succeeded.
@@ -171,6 +172,7 @@ func History(h *history.History, options Options) *Report {
 	c.checkOwners()
 	for _, x := range c.indexes {
 		c.checkPages(x)
+		c.checkTotals(x)
 		c.checkIndexable(x)
 	}
 	c.checkInvalid()

@@ -16,7 +16,7 @@ type index struct {
 	order, shown []string
 	// indexed holds the partition and sort fields, and dotted those of them, and of the where, that have a dot.
 	indexed, dotted []string
-	pages           []*history.Op
+	pages, totals   []*history.Op
 	// The promises hold from ready to dropped.
 	ready, dropped time.Duration
 	// It may refuse duplicates only from created to gone.
@@ -49,6 +49,10 @@ func (x *index) add(op *history.Op) {
 		x.dropped = min(x.dropped, op.Sent)
 		if op.Failure == "" {
 			x.gone = min(x.gone, op.Done)
+		}
+	case op.Failure == "" && op.Search != nil && op.Search.Count:
+		if x.ready = min(x.ready, op.Done); !op.StoppedEarly && op.Cursor == "" {
+			x.totals = append(x.totals, op)
 		}
 	case op.Failure == "":
 		x.pages = append(x.pages, op)

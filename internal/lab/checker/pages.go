@@ -56,10 +56,7 @@ func (c *checker) checkPages(x *index) {
 	walks := newWalks(stays)
 	marks := map[[2]string]mark{} // by client and cursor
 	for _, op := range x.pages {
-		p := &page{Op: op, c: c, x: x, since: dawn, rows: map[*life]history.Record{}}
-		if op.LagMs != nil {
-			p.since = op.Sent - time.Duration(*op.LagMs)*time.Millisecond
-		}
+		p := &page{Op: op, c: c, x: x, since: completeSince(op), rows: map[*life]history.Record{}}
 		p.after = mark{since: p.since}
 		if op.Search.Cursor != "" {
 			var known bool
@@ -80,6 +77,14 @@ func (c *checker) checkPages(x *index) {
 		marks[[2]string{op.Client, op.Cursor}] = next
 		c.Rows += len(op.Rows)
 	}
+}
+
+// completeSince returns the time as of which the answer to a query claims to be complete.
+func completeSince(op *history.Op) time.Duration {
+	if op.LagMs == nil {
+		return dawn
+	}
+	return op.Sent - time.Duration(*op.LagMs)*time.Millisecond
 }
 
 // findStays returns each value's stays, by position.

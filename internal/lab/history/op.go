@@ -101,6 +101,9 @@ type Op struct {
 	LagMs  *uint32 `json:"lag_ms,omitempty"`
 	// StoppedEarly says that a page has examined as much as one may.
 	StoppedEarly bool `json:"stopped_early,omitempty"`
+	// Count and Sums answer a query that counts.
+	Count uint64   `json:"count,omitempty"`
+	Sums  []string `json:"sums,omitempty"`
 	// Restored says that a scan is of a backup's cut, which has all of a transaction or none.
 	Restored bool `json:"restored,omitempty"`
 }
@@ -116,6 +119,9 @@ type Search struct {
 	Filter     *api.Condition `json:"filter,omitempty"`
 	Full       bool           `json:"full,omitempty"`
 	Inexact    bool           `json:"inexact,omitempty"`
+	// Count asks for the number of all the rows, and for the sums of some fields.
+	Count bool     `json:"count,omitempty"`
+	Sum   []string `json:"sum,omitempty"`
 	// Tokens are as the writes returned them. A client that merged some before
 	// sending records the originals.
 	Tokens []string `json:"tokens,omitempty"`
@@ -197,11 +203,11 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	op.Search = &Search{
 		Match: Decode(req.Match), Lower: bound(req.Lower), Upper: bound(req.Upper), Descending: req.Descending,
 		Limit: int(req.Limit), Cursor: req.Cursor, Filter: req.Where(), Full: req.Full || req.Index == "", Tokens: req.Tokens,
-		Inexact: req.Inexact,
+		Inexact: req.Inexact, Count: req.Count, Sum: req.Sum,
 	}
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs
-		op.StoppedEarly = reply.StoppedEarly
+		op.StoppedEarly, op.Count, op.Sums = reply.StoppedEarly, reply.Count, reply.Sums
 	}
 	if schema.GoesBack(req.Cursor) { // Such a page must keep the promises of its mirror image, which goes forward.
 		op.Search.Descending, op.Cursor = !req.Descending, reply.GetPreviousCursor()
@@ -238,7 +244,7 @@ func Drop(call Call, table, index string, err error) *Op {
 func Definition(table, name string, def *api.IndexDefinition) Index {
 	return Index{
 		Table: table, Name: name, Partition: def.Partition, Each: def.Each, Sort: def.Sort, Where: Decode(def.Where),
-		Include: def.Include, Unique: def.Unique, CaseInsensitive: def.CaseInsensitive, Local: def.Local,
+		Include: slices.Concat(def.Include, def.Totals.GetSum()), Unique: def.Unique, CaseInsensitive: def.CaseInsensitive, Local: def.Local,
 	}
 }
 

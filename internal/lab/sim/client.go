@@ -129,7 +129,7 @@ func (c *client) query(req *api.QueryRequest, done func(*api.QueryReply)) {
 		return
 	}
 	bucket := 0
-	if !index.Definition.Unique && c.chance(c.relayed) {
+	if !index.Definition.Unique && !req.Total && c.chance(c.relayed) {
 		bucket = c.rand.IntN(len(index.Ranges))
 	}
 	value, _ := schema.NewIndex(table, index.Definition).Value(req.Match) // Any shard can refuse a bad match.

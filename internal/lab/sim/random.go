@@ -142,8 +142,10 @@ func (t *randomTable) query(c *client, tokens []string, done func()) {
 		done()
 		return
 	}
-	req := t.Query(l.rand, oneOf(l.schedule, indexes...), t.like)
+	x := oneOf(l.schedule, indexes...)
+	req := t.Query(l.rand, x, t.like)
 	req.Tokens = tokens
+	t.count(c, x.Definition, req)
 	c.walk(req, between(l.schedule, 1, 4), done)
 }
 
@@ -154,7 +156,10 @@ func (t *randomTable) build(c *client, def *api.IndexDefinition) {
 		l.running--
 		return
 	}
-	t.builds++
+	if t.builds++; l.counting && !def.Unique && l.chance(70) {
+		def = def.CloneVT()
+		def.Totals = &api.Totals{Sum: randomSums[l.rand.IntN(2):]}
+	}
 	x, described := t.Index(fmt.Sprint("x", t.builds), def)
 	t.indexes, l.history.Indexes = append(t.indexes, x), append(l.history.Indexes, described)
 	l.note("a random index: %+v", described)

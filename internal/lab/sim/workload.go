@@ -129,6 +129,9 @@ func (l *workload) startClients() {
 	if l.accountCount > 0 {
 		l.startTransacting()
 	}
+	if l.counting {
+		l.startCounting()
+	}
 	if l.chance(50) {
 		l.probe()
 	}
@@ -371,6 +374,9 @@ func (l *workload) audit() {
 	c := l.newClient("audit")
 	c.audit = true
 	finish := func() { l.running-- }
+	if l.counting && slices.Contains(l.indexes, l.open) {
+		l.auditTotals(c)
+	}
 	for _, table := range l.plainTables() {
 		l.running++
 		c.scan(table, finish)

@@ -59,7 +59,7 @@ func checkLengths(names ...string) error {
 	return nil
 }
 
-// SameIndex reports whether two checked definitions differ only in how they are spelled: 1 or 1.0, and the order in where and in include.
+// SameIndex reports whether two checked definitions differ only in how they are spelled: 1 or 1.0, and the order in where, include and totals.
 func SameIndex(a, b *api.IndexDefinition) bool { return canonical(a).EqualVT(canonical(b)) }
 
 // canonical returns a definition in a form that is only good for comparing.
@@ -73,6 +73,7 @@ func canonical(def *api.IndexDefinition) *api.IndexDefinition {
 	def = def.CloneVT()
 	def.Where = []byte(strings.Join(terms, ","))
 	slices.Sort(def.Include)
+	slices.Sort(def.Totals.GetSum())
 	def.Normalized = false // The catalog chooses that, so a creation may be repeated after an upgrade.
 	return def
 }

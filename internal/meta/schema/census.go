@@ -24,10 +24,10 @@ type CensusPlace struct {
 	Walk string
 }
 
-// CensusPaths returns the paths of a record that RowsOf needs.
+// CensusPaths returns the paths of a record that RowsOf and Tally need.
 func (p *Plan) CensusPaths() []string {
 	def := p.index.def
-	paths := slices.Concat(p.index.recordKey, def.Partition, def.Sort)
+	paths := slices.Concat(p.index.recordKey, def.Partition, def.Sort, p.Sum)
 	for _, term := range p.index.where {
 		paths = append(paths, p.index.names[term.at])
 	}

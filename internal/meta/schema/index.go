@@ -64,7 +64,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	for name, v := range record.Doc(def.Where).All() {
 		x.where = append(x.where, whereTerm{v, x.position(string(name))})
 	}
-	for _, name := range def.Include {
+	for _, name := range slices.Concat(def.Include, def.Totals.GetSum()) {
 		x.position(name)
 	}
 	x.each = slices.Index(x.names, def.Each)

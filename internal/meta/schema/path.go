@@ -17,7 +17,7 @@ func isNested(path string) bool { return strings.Contains(path, ".") }
 
 // HasDots reports whether plain_names makes a difference to an index of a table with some key.
 func HasDots(key []string, def *api.IndexDefinition) bool {
-	return slices.ContainsFunc(slices.Concat(key, def.Partition, def.Sort, def.Include), isNested)
+	return slices.ContainsFunc(slices.Concat(key, def.Partition, def.Sort, def.Include, def.Totals.GetSum()), isNested)
 }
 
 // valueAt returns the one value at a path, or nil if there is none.

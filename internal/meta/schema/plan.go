@@ -46,6 +46,8 @@ type Plan struct {
 	Whole bool
 	// Total asks for the number of rows in all of the range.
 	Total bool
+	// Sum has the paths whose numbers a count adds up.
+	Sum []string
 	// Format is the cluster's data format, which settles what the filter means.
 	Format uint32
 	// LookBack also asks for the records that have left the range for another value within so long.
@@ -92,7 +94,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 			return nil, within("the range's upper end", err)
 		}
 	}
-	if err := cmp.Or(p.setPrefix(q.Prefix), p.setAfter(q.After), p.setRows(q, q.Where()), p.resume(q.Cursor)); err != nil {
+	if err := cmp.Or(p.setPrefix(q.Prefix), p.setAfter(q.After), p.setRows(q, q.Where()), p.setSum(q.Sum), p.resume(q.Cursor)); err != nil {
 		return nil, err
 	}
 	if bytes.Compare(p.Lo, p.Hi) > 0 {

@@ -158,7 +158,12 @@ func (p *Plan) setPrefix(fields record.Doc) error {
 func (p *Plan) Trim(page *api.QueryReply) {
 	switch {
 	case p.count:
-		page.Count, page.Records, page.Versions = uint64(len(page.Records)), nil, nil
+		var t Tally
+		for _, row := range page.Records {
+			p.Tally(&t, row, 1)
+		}
+		p.SetTally(page, t)
+		page.Records, page.Versions = nil, nil
 	case len(p.project) > 0:
 		paths := newPathSet(withLists(p.project))
 		for i, row := range page.Records {

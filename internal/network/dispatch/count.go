@@ -22,18 +22,19 @@ import (
 func countsAllPages(req *api.QueryRequest) bool { return req.Count && (req.Limit == 0 || req.Total) }
 
 // countPage counts the rows in one page of a table, and returns the cursor of the next.
-type countPage func(ctx context.Context, cursor []byte) (rows uint64, next []byte, _ error)
+type countPage func(ctx context.Context, cursor []byte) (rows schema.Tally, next []byte, _ error)
 
 // addUp counts pages for as long as it may. The cursor that it returns is empty if it has counted the last.
-func addUp(b *budget, cursor []byte, count countPage) (total uint64, _ []byte, _ error) {
+func addUp(b *budget, cursor []byte, count countPage) (total schema.Tally, _ []byte, _ error) {
 	for {
 		rows, next, err := count(b.context(), cursor)
 		if err != nil && b.mayStopEarly() {
 			return total, cursor, nil
 		} else if err != nil {
-			return 0, nil, err
+			return schema.Tally{}, nil, err
 		}
-		total, cursor, b.advanced = total+rows, next, true
+		total.Add(rows)
+		cursor, b.advanced = next, true
 		if len(cursor) == 0 || b.searchedEnough() {
 			return total, cursor, nil
 		}
@@ -68,25 +69,28 @@ func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.Que
 		}
 	}
 	goesOn := page.Cursor != ""
-	return &api.QueryReply{Count: page.Count, Cursor: page.Cursor, StoppedEarly: goesOn, Inexact: goesOn, LagMs: page.LagMs}, nil
+	return &api.QueryReply{Count: page.Count, Sums: page.Sums, Cursor: page.Cursor, StoppedEarly: goesOn, Inexact: goesOn, LagMs: page.LagMs}, nil
 }
 
 func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
 	lag := new(uint32)
-	total, cursor, err := addUp(b, []byte(req.Cursor), func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
+	total, cursor, err := addUp(b, []byte(req.Cursor), func(ctx context.Context, cursor []byte) (schema.Tally, []byte, error) {
 		asked := req.CloneVT() // A try that was withdrawn from a shard on this node may still hold the last request.
 		asked.Cursor = string(cursor)
 		page, err := d.page(ctx, asked)
 		if err != nil {
-			return 0, nil, err
+			return schema.Tally{}, nil, err
 		}
 		lag = greaterLag(lag, page.LagMs)
-		return page.Count, []byte(page.Cursor), nil
+		rows, err := schema.ParseTally(page.Count, page.Sums)
+		return rows, []byte(page.Cursor), err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &api.QueryReply{Count: total, Cursor: string(cursor), StoppedEarly: len(cursor) > 0, Inexact: req.Index != "", LagMs: lag}, nil
+	reply := &api.QueryReply{Cursor: string(cursor), StoppedEarly: len(cursor) > 0, Inexact: req.Index != "", LagMs: lag}
+	reply.Count, reply.Sums = uint64(total.Count), total.Sums(len(req.Sum))
+	return reply, nil
 }
 
 // indexOf returns the index that a query names.
@@ -132,7 +136,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	}
 	b.advanced = !resumed // To have come to the census is a step.
 	ended := false
-	total, cursor, err := addUp(b, at.InTable, func(ctx context.Context, cursor []byte) (rows uint64, next []byte, err error) {
+	total, cursor, err := addUp(b, at.InTable, func(ctx context.Context, cursor []byte) (rows schema.Tally, next []byte, err error) {
 		rows, next, err = count(ctx, cursor)
 		ended = err == nil && len(next) == 0
 		return rows, next, err
@@ -143,7 +147,8 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.QueryReply{Count: total, StoppedEarly: !ended, LagMs: new(uint32)}
+	reply := &api.QueryReply{StoppedEarly: !ended, LagMs: new(uint32)}
+	p.SetTally(reply, total)
 	if !ended {
 		reply.Cursor = p.CensusCursor(schema.CensusPlace{InTable: cursor, Walk: at.Walk})
 	}
@@ -171,34 +176,36 @@ func (d *Dispatcher) confirmWalk(b *budget, req *api.QueryRequest, cursor string
 }
 
 func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest) countPage {
-	return func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
+	return func(ctx context.Context, cursor []byte) (schema.Tally, []byte, error) {
 		page, err := d.page(ctx, &api.QueryRequest{
 			Table: req.Table, Match: req.Match, Filter: req.Filter, Tokens: req.Tokens,
 			Project: p.CensusPaths(), Limit: schema.MaxLimit, Cursor: string(cursor),
 		})
-		return rowsOfAll(p.RowsOf, page.GetRecords()), []byte(page.GetCursor()), err
+		return rowsOfAll(p, p.RowsOf, page.GetRecords()), []byte(page.GetCursor()), err
 	}
 }
 
 func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint64, table *api.ScanRequest) countPage {
 	charged := 0 // Each page takes the memory of the last.
-	return func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
+	return func(ctx context.Context, cursor []byte) (schema.Tally, []byte, error) {
 		asked := table.CloneVT()
 		asked.Project, asked.Limit, asked.Cursor = p.CensusPaths(), schema.MaxLimit, cursor
 		s, err := d.newScan(asked)
 		if err != nil {
-			return 0, nil, err
+			return schema.Tally{}, nil, err
 		}
 		s.charged = charged
 		page, err := s.read(ctx)
 		charged = s.charged
-		return rowsOfAll(rowsOf, page.GetRecords()), page.GetCursor(), err
+		return rowsOfAll(p, rowsOf, page.GetRecords()), page.GetCursor(), err
 	}
 }
 
-func rowsOfAll(rowsOf func(record.Doc) uint64, records [][]byte) (rows uint64) {
+func rowsOfAll(p *schema.Plan, rowsOf func(record.Doc) uint64, records [][]byte) (rows schema.Tally) {
 	for _, doc := range records {
-		rows += rowsOf(doc)
+		if n := rowsOf(doc); n > 0 {
+			p.Tally(&rows, doc, int64(n))
+		}
 	}
 	return rows
 }
@@ -217,9 +224,11 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 	if s.order.Local() {
 		table.Segment, table.Segments = s.req.Segment, s.req.Segments
 	}
-	if s.page.Count, s.at.inTable, err = addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table)); err != nil {
+	total, inTable, err := addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table))
+	if err != nil {
 		return nil, err
 	}
+	s.page.Count, s.at.inTable = uint64(total.Count), inTable
 	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
 		if version.Lacks(s.View().Format, version.Format5) {
 			s.page.Count, s.at.inTable, s.page.Inexact = 0, nil, true

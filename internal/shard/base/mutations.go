@@ -125,6 +125,7 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 	if b.Definition.Unique && len(put.Fields) > 0 {
 		put.Fields, put.Carries = nil, true
 	}
+	put.Enters = before.Key == nil && !b.Definition.Unique && l.hasFormat6()
 	c.Mutations = append(c.Mutations, put)
 	if put.Large() {
 		l.feeder.feedOf(b, put.Shard) // Its index shard may have yet to find this leader.

@@ -42,14 +42,17 @@ func digests(s *state.State, ask *wire.Inspect) *wire.InspectReply {
 		}
 	}
 	if len(ask.Keys) == 0 {
-		s.Scan(ask.From, nil, false, func(e state.Entry) bool {
+		audit := s.NewAudit(ask.From)
+		s.Scan(audit.From, nil, false, func(e state.Entry) bool {
 			if len(reply.Entries) == inspectRows || size > query.MaxPageBytes {
 				reply.Next = e.Key
 				return false
 			}
 			add(e)
+			audit.Add(e)
 			return true
 		})
+		reply.WrongTotals = audit.End(reply.Next)
 	}
 	return reply
 }

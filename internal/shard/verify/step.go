@@ -65,13 +65,19 @@ func Step(ctx context.Context, host Host, req *api.VerifyRequest) (*api.VerifyRe
 	return s.reply, nil
 }
 
-// checkEntries looks for entries that should not be there.
+// checkEntries looks for entries that should not be there, and for totals that are not those of the entries.
 func (s *step) checkEntries(ctx context.Context) error {
 	found, err := s.inspect(ctx, s.Shard, &wire.Inspect{From: s.Cursor})
 	if err != nil {
 		return err
 	}
 	s.reply.Checked, s.reply.Cursor = uint32(len(found.Entries)), found.Next
+	for _, value := range found.WrongTotals {
+		s.reply.Drift = append(s.reply.Drift, &api.Drift{
+			Kind: api.Drift_WRONG_TOTALS, IndexShard: s.Shard, Entry: keys.Document(s.index.Definition.Partition, value),
+			Refusal: "only a new build mends totals: reshard the index",
+		})
+	}
 	sourceOf := func(e *wire.Digest) api.ShardID {
 		return schema.RecordShard(s.table, recordKey(e))
 	}

@@ -20,7 +20,7 @@ from ._errors import (
     Unavailable,
 )
 from ._json import StoredSet
-from ._results import Change, Changes, Page, Row, Written
+from ._results import Change, Changes, Page, Row, Totals, Written
 from ._tokens import merge_tokens
 from ._writes import ANY_VERSION, Check, Delete, Put, Update, Write, new_request_id
 
@@ -55,6 +55,7 @@ __all__ = [
     "Session",
     "StoredSet",
     "Table",
+    "Totals",
     "Unauthenticated",
     "Unavailable",
     "Update",

@@ -203,6 +203,7 @@ class _Source(SourceCalls):
     query = _awaited(SourceCalls._query)
     scan_page = _awaited(SourceCalls._scan_page)
     count = _awaited(SourceCalls._count)
+    totals = _awaited(SourceCalls._totals)
 
     def rows(self, match: Fields, **options: Any) -> AsyncIterator[Row]:
         """Yields the rows of every page. It takes the options of query, where limit is the size of a page."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from decimal import MAX_PREC, Context, Decimal, localcontext
 from typing import Any
 
 
@@ -40,6 +41,15 @@ class Page:
     """As the cursor of the same query, this gives the page before. None on the first page, and in a scan."""
     inexact: bool = False
     """The pages of this count may miss or double a row that moves. That is so only during an upgrade."""
+    sum: dict[str, int | Decimal] | None = None
+    """The sums of those rows' fields, if it was asked for them."""
+
+
+@dataclass(frozen=True)
+class Totals:
+    count: int
+    sum: dict[str, int | Decimal]
+    lag_ms: int | None
 
 
 @dataclass(frozen=True)
@@ -78,4 +88,11 @@ def page_of(reply: Mapping[str, Any]) -> Page:
     rows = [row_of(row) for row in reply["rows"]]
     stopped_early, previous = reply.get("stopped_early", False), reply.get("previous_cursor")
     count, inexact = reply.get("count"), reply.get("inexact", False)
-    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, count, previous, inexact)
+    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, count, previous, inexact, reply.get("sum"))
+
+
+def with_page(totals: Totals, page: Page) -> Totals:
+    with localcontext(Context(prec=MAX_PREC)):  # The caller's context may round.
+        sums = {name: totals.sum.get(name, 0) + part for name, part in (page.sum or {}).items()}
+    lag_ms = None if totals.lag_ms is None or page.lag_ms is None else max(totals.lag_ms, page.lag_ms)
+    return Totals(totals.count + (page.count or 0), sums, lag_ms)

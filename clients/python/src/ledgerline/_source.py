@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from ._calls import POLL, ClientCalls
 from ._errors import Error, IndexNotReady, NotCurrent
-from ._results import Page, Row, page_of
+from ._results import Page, Row, Totals, page_of, with_page
 from ._session import Tokens
 from ._steps import Steps
 from ._writes import Condition, Fields, spell
@@ -58,6 +58,7 @@ class SourceCalls:
         full: bool = False,
         project: Sequence[str] | None = None,
         count: bool = False,
+        sum: Sequence[str] | None = None,
         inexact: bool = False,
     ) -> Steps[Page]:
         """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)].
@@ -81,6 +82,7 @@ class SourceCalls:
             full=full,
             project=project,
             count=count,
+            sum=sum,
             inexact=inexact or None,  # An older node refuses the name.
         )
         return page_of(reply)
@@ -122,24 +124,34 @@ class SourceCalls:
         """Returns one of many pages. It unrolls the options that are generators, which the first page would use up."""
         if "filter" in options:
             options["filter"] = spell(options["filter"])
-        for name in options.keys() & {"tokens", "project"}:
+        for name in options.keys() & {"tokens", "project", "sum"}:
             if options[name] and not isinstance(options[name], str):  # The node refuses that, but not its letters.
                 options[name] = tuple(options[name])
         return self._scan_page(**options) if match is None else self._query(match, **options)
 
     def _count(self, /, match: Fields | None = None, **options: Any) -> Steps[int]:
         """Counts the rows in all pages of a query, or without a match of a scan. It takes their options."""
+        return (yield from self._add_up(match, options)).count
+
+    def _totals(self, /, match: Fields, sum: Sequence[str] = (), **options: Any) -> Steps[Totals]:
+        """Counts the rows of a query, and adds up the numbers in some of their fields, exactly. It takes its options.
+
+        It reads no row if the query is of a whole value, and the index keeps those totals.
+        """
+        return self._add_up(match, {**options, "sum": sum})
+
+    def _add_up(self, match: Fields | None, options: dict[str, Any]) -> Steps[Totals]:
         # Pages of a given size would not add up, since rows move between them.
         for size in ("limit", "page_size"):
             options.pop(size, None)
-        total, options["count"] = 0, True
+        totals, options["count"] = Totals(0, {}, 0), True
         while True:
             page = yield from self._any_page(match, options)
-            total, options["cursor"] = total + (page.count or 0), page.cursor
+            totals, options["cursor"] = with_page(totals, page), page.cursor
             if page.inexact:
                 warnings.warn("until the upgrade ends, this count may miss or double a row that moves", stacklevel=1)
             if not page.cursor:
-                return total
+                return totals
 
 
 class IndexCalls(SourceCalls):
@@ -152,6 +164,7 @@ class IndexCalls(SourceCalls):
         where: Fields | None = None,
         include: Sequence[str] = (),
         include_all: bool = False,
+        totals: Sequence[str] | None = None,
         # unique keeps a value to one record, and makes lookups current without a token. The gain was not measured. It
         # is off since most values repeat, and a write of a new value takes two commits in a row. Turn it on for a
         # value that names one record, such as an email. See journal/indexes/one-hop-login.md.
@@ -166,6 +179,7 @@ class IndexCalls(SourceCalls):
         """Starts the build, and returns at once.
 
         Each names a partition field that holds a list or a set. A record then has an entry for each distinct element.
+        With totals, it keeps a count for each value, and the sums of those fields. An empty list keeps only counts.
         """
         return self._client._alter(
             "PUT",
@@ -176,6 +190,7 @@ class IndexCalls(SourceCalls):
             where=where,
             include=include,
             include_all=include_all,
+            totals=totals,
             unique=unique,
             case_insensitive=case_insensitive,
             types=types,

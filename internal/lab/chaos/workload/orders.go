@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -155,9 +156,24 @@ func (k *worker) list() {
 
 // page reads a few pages of a query.
 func (k *worker) page(query *api.QueryRequest) {
+	if !k.Upgrading && k.chance(10) {
+		k.total(query)
+	}
 	for op := k.Query(query); op.Cursor != "" && k.chance(40); op = k.Query(query) {
 		query.Cursor = op.Cursor
 	}
+}
+
+// total counts the rows of a query, or most often those of its whole value.
+func (k *worker) total(query *api.QueryRequest) {
+	query = query.CloneVT()
+	if query.Count, query.Limit = true, 0; k.chance(75) {
+		query.Lower, query.Upper, query.Filter, query.Full = nil, nil, nil, false
+	}
+	if k.chance(70) && !strings.Contains(query.Index, "status") { // Those would have to read most of the table.
+		query.Sum = []string{"total"}
+	}
+	k.Query(query)
 }
 
 // queryNear draws a query whose first pages are likely to pass an order's place.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -33,7 +34,8 @@ type schema struct {
 	pageable []*history.Index
 }
 
-func newSchema(seed uint64, shards int) schema {
+// newSchema gives the indexes totals unless the run begins at a data format that lacks them.
+func newSchema(seed uint64, shards int, upgrading bool) schema {
 	s := schema{Accounts: fmt.Sprint("accounts_", seed), Orders: fmt.Sprint("orders_", seed), shards: shards}
 	s.Wallets = fmt.Sprint("wallets_", seed)
 	s.first = []*api.CreateIndex{
@@ -46,6 +48,9 @@ func newSchema(seed uint64, shards int) schema {
 		}),
 	}
 	for _, create := range s.first[2:] {
+		if !upgrading {
+			keepTotals(create.Definition)
+		}
 		s.pageable = append(s.pageable, describe(create))
 	}
 	return s
@@ -58,6 +63,13 @@ func openByMerchant(checkOnRead bool) *api.IndexDefinition {
 	return &api.IndexDefinition{
 		Partition: []string{"merchant_id"}, Sort: []string{"created_at"}, Where: record{"status": "open"}.Encode(),
 		Include: []string{"buyer_id", "total"}, CheckOnRead: checkOnRead,
+	}
+}
+
+// keepTotals has an index of orders keep counts, and the sum of their totals if its rows have those.
+func keepTotals(def *api.IndexDefinition) {
+	if def.Totals = (&api.Totals{}); slices.Contains(def.Include, "total") {
+		def.Totals.Sum = []string{"total"}
 	}
 }
 
@@ -145,6 +157,9 @@ func (w *Workload) buildIndexes(ctx context.Context) error {
 			w.index(w.Orders, fmt.Sprint("merchant_", n), 16, openByMerchant(rng.IntN(2) == 0)),
 			w.index(w.Accounts, fmt.Sprint("email_", n), 16, &api.IndexDefinition{Partition: []string{"email"}, Unique: true}),
 		}[kind]
+		if !w.Upgrading && !create.Definition.Unique && n%3 != 0 {
+			keepTotals(create.Definition)
+		}
 		if err := w.build(ctx, rng, create, mayFail); err != nil {
 			return err
 		}

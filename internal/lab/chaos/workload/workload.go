@@ -82,7 +82,7 @@ type Workload struct {
 
 // Start connects, and returns once the tables and their first indexes serve.
 func Start(ctx context.Context, cfg Config, recorder *history.Recorder, now func() time.Duration) (*Workload, error) {
-	w := &Workload{Config: cfg, schema: newSchema(cfg.Seed, cfg.Shards), recorder: recorder, now: now}
+	w := &Workload{Config: cfg, schema: newSchema(cfg.Seed, cfg.Shards, cfg.Upgrading), recorder: recorder, now: now}
 	if err := w.dial(ctx); err != nil {
 		w.Close()
 		return nil, err

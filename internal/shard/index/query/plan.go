@@ -21,8 +21,11 @@ type plan struct {
 	laterTable bool // see token.Demand
 	// Past these sizes a page, and a round of checks, take no further row.
 	pageBytes, roundBytes int
-	// salt is 0 unless this is one bucket's part of a total.
-	salt uint64
+	// One bucket's part of a spread value's total has either a watch, or a salt for its digests.
+	watch *watch
+	salt  uint64
+	// kept says that the total is read from those that the index keeps.
+	kept bool
 	// movesPassed is how many of the value's moves in this bucket came before the cursor's page.
 	movesPassed uint64
 }

@@ -11,6 +11,8 @@
 //	scan.go      one bucket's rows, and checking them on read
 //	reading.go   taking a page's entries at one moment
 //	total.go     counting a range of any length
+//	kept.go      the totals that an index keeps
+//	entrants.go  counting a record in only one bucket of a spread value
 //	whole.go     this shard's part in a scan of the whole index
 //	departures.go  the rows that have just left for other values
 //	walk.go      noticing the rows that move across a walk's cursor
@@ -54,6 +56,9 @@ type Entries interface {
 	WasLeased(shard.Basis) bool
 	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
+	// Totals returns the kept tally of what Scan has of a value. After Settle, Scan has no entry that had stopped matching before.
+	Totals(value []byte) schema.Tally
+	Settle(req *shard.Request, done func())
 	// Hidden returns the entries in [lo, hi) whose coming or going no page may show without a check of their records.
 	Hidden(lo, hi []byte) []state.Entry
 	// UnloggedMoves returns the moves within a value that Scan reflects and the state lacks. Flush calls done once it has them.
@@ -109,6 +114,7 @@ type Server struct {
 	checks, ticks int
 	// totals holds the scans that are counting. See NoteVisible.
 	totals     []*scan
+	watches    watches
 	departures departures
 	spareRows  []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
@@ -120,6 +126,7 @@ func NewLeader(s *state.State, term shard.Term, entries Entries, hotspots Hotspo
 	return &Server{
 		state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options,
 		windows: windows{}, large: map[uint64]*largeScans{}, departures: departures{since: term.Now()},
+		watches: watches{byID: map[uint64]*watch{}},
 	}
 }
 
@@ -174,6 +181,7 @@ func (s *Server) Tick() {
 	s.checks, s.ticks = 0, s.ticks+1
 	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
 	s.dropEndedTotals()
+	s.dropLateWatches()
 	if len(s.departures.all) > 0 {
 		s.departures.trim(s.env.Now())
 	}
@@ -291,12 +299,26 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 	p.roundBytes, p.salt = max(p.pageBytes, sharedRoundBytes), req.GetBucket().Salt
 	p.movesPassed = req.GetBucket().MovesPassed
 	s.entries.Await(req, p.positions, func() {
-		s.scanBucket(req, p, func(part page) {
-			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket()}}
+		s.readBucket(req, p, req.GetBucket(), func(part page) {
+			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket(p)}}
 			s.recycle(part)
 			s.confirmCursor(req, p, reply)
 		})
 	})
+}
+
+// readBucket makes this shard's part of a page or a total. The part is nil unless the value is spread.
+func (s *Server) readBucket(req *shard.Request, p plan, part *wire.Bucket, done func(page)) {
+	switch {
+	case !p.Total || p.salt != 0:
+		s.scanBucket(req, p, done)
+	case part.GetOpens():
+		s.openWatch(req, p, done)
+	case part.GetWatch() != 0:
+		s.countWatched(req, p, part.Watch, done)
+	default:
+		s.countBucket(req, p, done)
+	}
 }
 
 // readRecords reads the first of some records, and those after it that are at the same base shard, as many as that sends.

@@ -33,12 +33,9 @@ type candidate struct {
 // ones as rows, and makes the others pending. It returns false if the request has failed.
 func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
 	s := sc.server
-	if err := s.state.Refusal(s.env.View()); err != nil {
-		sc.req.Fail(err)
+	if !sc.beginReading() {
 		return false
 	}
-	sc.lag = max(sc.lag, s.entries.Lag())
-	s.entries.NoteBasis(&sc.req.Basis)
 	// An entry's included fields may trail its record, so they satisfy no filter.
 	needsRecord := sc.plan.Whole || sc.plan.Filtered()
 	var last []byte
@@ -76,6 +73,18 @@ func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
 	return true
 }
 
+// beginReading returns false if the request has failed.
+func (sc *scan) beginReading() bool {
+	s := sc.server
+	if err := s.state.Refusal(s.env.View()); err != nil {
+		sc.req.Fail(err)
+		return false
+	}
+	sc.lag = max(sc.lag, s.entries.Lag())
+	s.entries.NoteBasis(&sc.req.Basis)
+	return true
+}
+
 // candidateOf copies the key, which may share its memory with large fields.
 func candidateOf(e state.Entry) candidate {
 	entry := state.Entry{Key: bytes.Clone(e.Key), RecordAt: e.RecordAt}
@@ -104,11 +113,13 @@ func (sc *scan) hasMet(e state.Entry) bool {
 	return sc.met != nil && sc.met[string(sc.plan.RowID(e.Key, e.RecordAt))]
 }
 
-func (sc *scan) meet(e state.Entry) {
+func (sc *scan) meet(e state.Entry) { sc.meetRow(string(sc.plan.RowID(e.Key, e.RecordAt))) }
+
+func (sc *scan) meetRow(id string) {
 	if sc.met == nil {
 		sc.met = map[string]bool{}
 	}
-	if id := string(sc.plan.RowID(e.Key, e.RecordAt)); !sc.met[id] {
+	if !sc.met[id] {
 		sc.met[id], sc.metBytes = true, sc.metBytes+len(id)+candidateBytes/2
 	}
 }

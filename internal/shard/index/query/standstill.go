@@ -99,6 +99,8 @@ func (v *storedEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Ent
 	v.State.Scan(lo, hi, p.Descending, func(e state.Entry) bool { return visit(e, false) })
 }
 
+func (v *storedEntries) Settle(req *shard.Request, _ func()) { req.Fail(cannotDecide(v.ID)) }
+
 func (*storedEntries) NoteBasis(*shard.Basis)     {}
 func (*storedEntries) WasLeased(shard.Basis) bool { return false }
 func (*storedEntries) Trusts(state.Entry) bool    { return false }

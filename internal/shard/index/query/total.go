@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -18,7 +19,7 @@ import (
 // total is what a scan needs besides in order to count.
 type total struct {
 	lo, hi []byte // what is left of the range
-	count  uint64
+	tally  schema.Tally
 	// digests are those of the counted rows, if the plan has a salt.
 	digests []uint64
 	// removed has the entries that were removed from there since the last reading.
@@ -27,6 +28,20 @@ type total struct {
 
 func (sc *scan) beginTotal() {
 	sc.total = &total{lo: sc.plan.Lo, hi: sc.plan.Hi}
+	w := sc.plan.watch
+	if w != nil && !sc.server.watches.close(w) {
+		sc.req.Fail(sc.server.watchLost())
+		return
+	}
+	if sc.plan.kept {
+		sc.readKept()
+		return
+	}
+	if w != nil {
+		for id := range w.entrants {
+			sc.meetRow(id)
+		}
+	}
 	sc.server.totals = append(sc.server.totals, sc)
 	sc.readStretch()
 }
@@ -54,11 +69,16 @@ func (sc *scan) countOn() {
 	if sc.plan.salt != 0 {
 		sc.noteDigests()
 	}
-	t.count, sc.found = t.count+uint64(len(sc.found)), sc.found[:0]
+	for _, row := range sc.found {
+		sc.plan.Tally(&t.tally, row.Fields, 1)
+	}
+	sc.found = sc.found[:0]
 	switch {
 	case len(sc.pending) == 0 && sc.readTo == nil:
 		sc.total = nil
-		sc.deliver(page{count: t.count, digests: t.digests, lag: sc.lag})
+		sc.deliver(page{tally: t.tally, digests: t.digests, lag: sc.lag})
+	case sc.plan.kept:
+		sc.round()
 	case env.Now() > (sc.halfTime+sc.req.Deadline)/2 || sc.req.Abandoned() || len(t.digests)*digestBytes > sc.plan.pageBytes:
 		sc.total = nil
 		sc.deliver(page{stoppedEarly: true, lag: sc.lag})
@@ -76,14 +96,18 @@ func (s *Server) NoteVisible(mutations []*wire.Mutation) {
 			s.departures.note(change, s.env.Now())
 		}
 	}
+	s.watches.note(mutations)
 	if len(s.totals) == 0 {
 		return
 	}
 	s.dropEndedTotals()
 	for _, sc := range s.totals {
 		for _, change := range mutations {
-			if change.Op == wire.Mutation_DELETE && state.Within(change.Key, sc.plan.Lo, sc.plan.Hi) {
-				sc.noteRemoved(state.Entry{Key: change.Key, RecordAt: int(change.RecordAt)})
+			switch e := (state.Entry{Key: change.Key, RecordAt: int(change.RecordAt)}); {
+			case change.Op == wire.Mutation_DELETE && state.Within(e.Key, sc.plan.Lo, sc.plan.Hi):
+				sc.noteRemoved(e)
+			case change.Enters && sc.plan.watch != nil && bytes.HasPrefix(e.Key, sc.plan.Value):
+				sc.meet(e)
 			}
 		}
 		sc.req.Reserve(s.env.Rand(), sc.metBytes+sizeOfCandidates(sc.total.removed))
@@ -114,16 +138,19 @@ func (sc *scan) noteDigests() {
 	sc.metBytes += len(sc.found) * digestBytes
 }
 
-// sum counts the records in the parts of a spread value's total. One that has left the value and returned may be in two.
-func sum(parts []page) (all page) {
+// sum adds up the parts of a spread value's total. With digests, a record that has left the value and returned may be in two.
+func (g *scatter) sum() (all page) {
 	var digests []uint64
-	for _, part := range parts {
+	for _, part := range slices.Concat(g.opened, g.parts) {
 		digests, all.lag = append(digests, part.digests...), max(all.lag, part.lag)
 		all.stoppedEarly = all.stoppedEarly || part.stoppedEarly
+		all.tally.Add(part.tally)
 	}
-	if !all.stoppedEarly {
+	if all.stoppedEarly {
+		all.tally = schema.Tally{}
+	} else if g.plan.salt != 0 {
 		slices.Sort(digests)
-		all.count = uint64(len(slices.Compact(digests)))
+		all.tally.Count = int64(len(slices.Compact(digests)))
 	}
 	return all
 }

@@ -98,6 +98,9 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 	if m.Unique() {
 		m.followOwner(change, version)
 	}
+	if m.Schema.KeepsTotals() {
+		m.keepTotals(change)
+	}
 	m.key = entryKey(m.key[:0], change.Key)
 	m.value = binary.AppendUvarint(m.value[:0], uint64(version))
 	if change.Op == wire.Mutation_PUT {

@@ -21,6 +21,7 @@ const (
 	eraPrefix       = 'b'        // + source + the LSN before the era → wire.ShardEra
 	entryPrefix     = kv.ByValue // + entry key → see Entry
 	movePrefix      = 'm'        // + what package moves adds
+	totalsPrefix    = 's'        // + value → see totals.go
 	tombstonePrefix = 't'        // + source + entry key → version
 )
 

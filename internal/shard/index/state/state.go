@@ -1,4 +1,4 @@
-// Package state is what an index shard replicates: its entries, a checkpoint for each source
+// Package state is what an index shard replicates: its entries and their totals, a checkpoint for each source
 // (a base shard that feeds it), the claims on unique values, and the spreads of hot values.
 //
 // Only a [Machine] changes it, by applying logged commands. The shard's other parts get a [State],
@@ -42,6 +42,8 @@ type State struct {
 	transfers uint64
 	// watched has a list for each call of Watch that is under way. A walk makes one at a time.
 	watched []*[]Holder
+	// recounts are the places at which scans of the entries have lately stopped, the latest last.
+	recounts []*recount
 
 	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.

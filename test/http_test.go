@@ -23,6 +23,7 @@ func TestHTTP(t *testing.T) {
 	c.run("a retry to a table with another key", httpRetryAfterTheKeyChanged)
 	c.run("scans", httpScans)
 	c.run("queries", httpQueries)
+	c.run("totals", httpTotals)
 	c.run("unique values", httpUniqueValues)
 	c.run("paths", httpPaths)
 	c.run("updates", httpUpdates)

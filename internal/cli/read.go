@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
@@ -144,20 +145,24 @@ func (p printer) showTotals(ctx context.Context, index client.Index, q client.Qu
 	if err != nil {
 		return err
 	}
-	shown := struct {
-		Count uint64                    `json:"count"`
-		Sum   map[string]jsontext.Value `json:"sum"`
-		LagMS *uint32                   `json:"lag_ms"`
-	}{Count: totals.Count, Sum: map[string]jsontext.Value{}}
+	var lagMS *uint32
 	if totals.LagKnown {
-		shown.LagMS = new(uint32(totals.Lag.Milliseconds()))
+		lagMS = new(uint32(totals.Lag.Milliseconds()))
 	}
-	heads, values := []any{"COUNT"}, []any{totals.Count}
+	sums, heads, values := map[string]jsontext.Value{}, []any{"COUNT"}, []any{totals.Count}
 	for _, field := range sum {
-		shown.Sum[field] = jsontext.Value(totals.Sums[field])
+		sums[field] = jsontext.Value(totals.Sums[field])
 		heads, values = append(heads, "SUM OF "+plain(field)), append(values, totals.Sums[field].String())
 	}
-	return p.show(shown, func() { p.grid([][]any{append(heads, "LAG"), append(values, lag(shown.LagMS))}) })
+	sorted, err := json.Marshal(sums, json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	return p.show(struct {
+		Count uint64         `json:"count"`
+		Sum   jsontext.Value `json:"sum"`
+		LagMS *uint32        `json:"lag_ms"`
+	}{totals.Count, sorted, lagMS}, func() { p.grid([][]any{append(heads, "LAG"), append(values, lag(lagMS))}) })
 }
 
 func queryCommand() *cobra.Command {

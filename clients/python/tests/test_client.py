@@ -211,6 +211,19 @@ class ClientTest(unittest.TestCase):
         self.assertIs(type(raised.exception), ledgerline.NotFound)
         self.assertRaises(ledgerline.NotFound, self.db.table("none").drop)
 
+    def test_totals_are_exact(self) -> None:
+        index = self.table.index("worth")
+        index.create(["shop"], totals=["n"])
+        large, session = Decimal("1234567890123456789012345678901234567.5"), self.db.session()
+        for key, n in enumerate([large, Decimal("0.25"), 1, "text"]):
+            session.table(self.name).put({"id": key, "shop": 1, "n": n})
+        index.wait_until_ready()
+        totals = session.table(self.name).index("worth").totals({"shop": 1}, ["n", "id"])
+        self.assertEqual(totals.count, 4)
+        self.assertEqual(totals.sum, {"n": Decimal("1234567890123456789012345678901234568.75"), "id": 6})
+        self.assertEqual(index.totals({"shop": 2}).count, 0)
+        self.assertRaises(ledgerline.Invalid, index.totals, {"shop": 1}, "n")
+
     def test_batches(self) -> None:
         self.assertEqual(self.table.load({"id": i, "odd": i % 2} for i in range(1500)), 1500)
         self.assertEqual(self.table.count(filter=("odd", "eq", 1)), 750)

@@ -88,7 +88,9 @@ def page_of(reply: Mapping[str, Any]) -> Page:
     rows = [row_of(row) for row in reply["rows"]]
     stopped_early, previous = reply.get("stopped_early", False), reply.get("previous_cursor")
     count, inexact = reply.get("count"), reply.get("inexact", False)
-    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, count, previous, inexact, reply.get("sum"))
+    return Page(
+        rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, count, previous, inexact, reply.get("sum")
+    )
 
 
 def with_page(totals: Totals, page: Page) -> Totals:

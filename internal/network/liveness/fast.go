@@ -1,30 +1,38 @@
 package liveness
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A frozen leader stops its shards until it is missed, and that takes a few heartbeats.
 // A busy node's heartbeats cost next to nothing, since they ride in frames that go
-// anyway. So it sends fast heartbeats, says so, and is missed sooner. To keep elections
-// away from a node that is merely starved, one that is behind with its work sends
-// them as usual, and the timeout grows with the longest gap that was lately seen.
+// anyway. So it sends fast heartbeats, says so, and is missed sooner. Three rules keep elections
+// away from a node that is merely starved:
+//
+//   - One that is behind with its work sends heartbeats as usual.
+//   - The timeout is at least twice the longest gap that was lately seen.
+//   - A peer is missed only at a second look, since this node may have stood still too, with the heartbeat in its socket.
 
 const (
 	// FastInterval is the time between a busy node's heartbeats.
-	FastInterval = 25 * time.Millisecond
-	// A gap is forgotten at this pace: one of 350 ms in about 35 s.
-	forgetOneIn = 100
+	FastInterval = Interval / 8
+	// Such a node is doubted after this part of the usual silence, and missed secondLookAfter later.
+	fastSilenceOneIn, secondLookAfter = 9, 10 * time.Millisecond
+	// A gap counts for half as much after this time. So stalls that come oftener cause one election at most.
+	gapHalfLife = 30 * time.Second
 )
 
 // SetFast says whether Tick will be called in each FastInterval from now on.
 func (m *Monitor) SetFast(fast bool) { m.fast = fast }
 
-// Deadline returns when the first peer will be missed, unless it is heard before then.
+// Deadline returns when the first peer will be doubted or missed, unless it is heard before then.
 // A node that has itself been paused misses none before its next tick.
 func (m *Monitor) Deadline(now time.Duration) time.Duration {
 	first := now + time.Hour
 	for _, p := range m.peers {
 		if !p.Down && !m.wasPaused(now) {
-			first = min(first, now-p.silentFor(now)+m.silenceTimeout(p, now)+1)
+			first = min(first, max(now-p.silentFor(now)+m.silenceTimeout(p, now)+1, p.secondLookAt))
 		}
 	}
 	return first
@@ -36,7 +44,12 @@ func (m *Monitor) CheckSilence(now time.Duration) {
 		return // This node has itself been paused, which the next tick forgives.
 	}
 	for _, p := range m.peers {
-		if p.silentFor(now) > m.silenceTimeout(p, now) {
+		switch {
+		case p.silentFor(now) <= m.silenceTimeout(p, now):
+			p.secondLookAt = 0
+		case p.fast && p.secondLookAt == 0:
+			p.secondLookAt = now + secondLookAfter
+		case now >= p.secondLookAt:
 			m.setDown(p, true, now)
 		}
 	}
@@ -47,7 +60,7 @@ func (m *Monitor) noteGap(gap, now time.Duration) {
 }
 
 func (m *Monitor) recentGap(now time.Duration) time.Duration {
-	return m.longestGap - (now-m.longestGapAt)/forgetOneIn
+	return time.Duration(float64(m.longestGap) * math.Exp2(-float64(now-m.longestGapAt)/float64(gapHalfLife)))
 }
 
 // silenceTimeout returns how long a peer may be unheard.
@@ -55,5 +68,5 @@ func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
 	if !p.fast {
 		return m.silence
 	}
-	return min(max(m.silence*2/5, 2*m.recentGap(now)), m.silence)
+	return min(max(m.silence/fastSilenceOneIn, 2*m.recentGap(now)), m.silence)
 }

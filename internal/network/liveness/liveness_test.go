@@ -88,6 +88,27 @@ func TestAPeerWithFastHeartbeatsIsMissedSoonerUnlessItHasLatelyBeenLate(t *testi
 	}
 }
 
+func TestAPeerWithFastHeartbeatsIsMissedOnlyAtASecondLook(t *testing.T) {
+	const stall = 80 * time.Millisecond
+	fast := &wire.PeerHeartbeat{Run: 20, Hearing: true, Fast: true}
+	n := newNode()
+	for range 10 {
+		n.now += FastInterval
+		n.Heard(2, fast, n.now)
+		n.Tick(n.now)
+	}
+	n.now += stall
+	n.Tick(n.now)
+	if n.peers[2].Down {
+		t.Fatal("it is blamed before this node has read its sockets")
+	}
+	n.now = n.Deadline(n.now)
+	n.CheckSilence(n.now)
+	if !n.peers[2].Down {
+		t.Error("it is still up")
+	}
+}
+
 func TestANodeDoesNotBlameItsPeersForItsOwnPause(t *testing.T) {
 	n := newNode()
 	n.now += time.Minute

@@ -20,9 +20,6 @@ func (c *control) noteProgress() {
 	c.monitor.NoteLanes(!slices.ContainsFunc(h.workers, (*worker).stalled), now)
 	full := false
 	for node := range c.monitor.Peers {
-		if h.cfg.Arriving(node) {
-			c.monitor.Excuse(node, now)
-		}
 		if h.cfg.LinkWait(node) > 0 {
 			c.watchLinksUntil = now + linksWatchedFor
 			peer := c.Peer(node)
@@ -31,6 +28,15 @@ func (c *control) noteProgress() {
 	}
 	h.linksAreFull.Store(full)
 	h.linksWereFull.Store(now < c.watchLinksUntil)
+}
+
+// excuseArrivals forgives the peers whose heartbeats wait behind their large frames.
+func (c *control) excuseArrivals() {
+	for node := range c.monitor.Peers {
+		if c.host.cfg.Arriving(node) {
+			c.monitor.Excuse(node, c.Now())
+		}
+	}
 }
 
 func (w *worker) stalled() bool {

@@ -216,6 +216,7 @@ func (m *Node) CloneVT() *Node {
 	r.Incarnation = m.Incarnation
 	r.GivenUp = m.GivenUp
 	r.KnowsDrained = m.KnowsDrained
+	r.Retired = m.Retired
 	r.State = m.State
 	r.Version = m.Version
 	if rhs := m.FormerIncarnations; rhs != nil {
@@ -808,6 +809,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Child = m.Child
 	r.Inherited = m.Inherited
 	r.LeasesEnded = m.LeasesEnded
+	r.ReplicasByDefault = m.ReplicasByDefault
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1286,6 +1288,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Retired != that.Retired {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2338,6 +2343,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if this.LeasesEnded != that.LeasesEnded {
 		return false
 	}
+	if this.ReplicasByDefault != that.ReplicasByDefault {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2940,6 +2948,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Retired {
+		i--
+		if m.Retired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.FormerIncarnations) > 0 {
 		for iNdEx := len(m.FormerIncarnations) - 1; iNdEx >= 0; iNdEx-- {
@@ -4605,6 +4625,18 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicasByDefault {
+		i--
+		if m.ReplicasByDefault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.LeasesEnded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeasesEnded))
 		i--
@@ -5299,6 +5331,9 @@ func (m *Node) SizeVT() (n int) {
 	if len(m.FormerIncarnations) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FormerIncarnations)*8)) + len(m.FormerIncarnations)*8
 	}
+	if m.Retired {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5978,6 +6013,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.LeasesEnded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeasesEnded))
+	}
+	if m.ReplicasByDefault {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7724,6 +7762,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerIncarnations", wireType)
 			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12036,6 +12094,26 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasByDefault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplicasByDefault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

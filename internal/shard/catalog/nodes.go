@@ -168,7 +168,7 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 		return nil
 	}
 	if isRetired(l.ahead, n) {
-		return api.Errorf(api.Error_INVALID, "node %q is given up and drained, so nothing would wait for its disk after a restore; start it on an empty directory", name)
+		return api.Errorf(api.Error_INVALID, "node %q is drained for good, so nothing would wait for its disk after a restore; start it on an empty directory", name)
 	}
 	if !start {
 		e.node(n.Id).State = api.Node_ACTIVE
@@ -204,7 +204,10 @@ func (l *leader) tendNodes(e *edit) {
 		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):
 			e.node(n.Id).State = api.Node_ACTIVE
 			l.term.Log().Info("node is back", "name", n.Name)
-		case mayRetire(l.ahead, n):
+		case l.isLongGone(n) && !n.GivenUp && mayRetire(l.ahead, n):
+			e.node(n.Id).State, e.node(n.Id).KnowsDrained, e.node(n.Id).Retired = api.Node_DRAINING, false, true
+			l.term.Log().Warn("node has long been away, and is empty; draining it for good", "name", n.Name)
+		case n.GivenUp && mayRetire(l.ahead, n):
 			e.node(n.Id).State, e.node(n.Id).KnowsDrained = api.Node_DRAINING, false
 			l.term.Log().Info("node is given up and empty; draining it for good", "name", n.Name)
 		case n.State != api.Node_REPLACED:

@@ -28,7 +28,7 @@ func (w *world) rest() {
 		return w.now-since > 2*abandonAfter
 	})
 	for _, s := range w.view().Shards() {
-		if len(s.Members) != 3 || len(s.Joining) > 0 || slices.ContainsFunc(s.Members, (*api.Member).GetLeaving) || member(s, s.PreferredLeader) == nil {
+		if len(s.Members) != s.WantedReplicas() || len(s.Joining) > 0 || slices.ContainsFunc(s.Members, (*api.Member).GetLeaving) || member(s, s.PreferredLeader) == nil {
 			w.Fatalf("not at rest: %v", s)
 		}
 	}

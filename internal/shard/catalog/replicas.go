@@ -4,6 +4,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
@@ -22,10 +23,10 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 		}
 		have = t.WantedReplicas()
 	}
-	if int(c.Replicas) == have {
-		return nil
+	if int(c.Replicas) == have && (t != nil || version.Lacks(e.format, version.Format6)) {
+		return nil // For the catalog, the same number still ends the default.
 	}
-	if err := checkRoom(l.ahead, c.Replicas); err != nil {
+	if err := checkRoom(l.ahead, c.Replicas); err != nil && int(c.Replicas) != have {
 		return err
 	}
 	if t != nil {
@@ -38,10 +39,34 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 	}
 	for _, s := range l.ahead.Shards() {
 		if s.Table == t.GetId() {
-			e.shard(s.Id).Replicas = c.Replicas
+			e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = c.Replicas, false
 		}
 	}
 	return nil
+}
+
+// nodesForFive leaves two nodes on which to rebuild the catalog's replicas.
+const nodesForFive = api.MaxReplicas + 2
+
+// tendOwnReplicas gives the catalog five replicas where there is room, unless an operator has chosen. With three, two
+// reboots together make it wait for every node of the cluster. Nodes that are only away still count, so an outage changes nothing.
+func (l *leader) tendOwnReplicas(e *edit) {
+	s := l.ahead.Shard(api.CatalogShard)
+	if s == nil || s.Replicas != 0 && !s.ReplicasByDefault || l.machine.options.KeepThreeReplicas || version.Lacks(e.format, version.Format6) {
+		return
+	}
+	room := zones{}
+	for _, n := range l.ahead.Nodes() {
+		if !n.IndexNode && !n.GivenUp && (n.State == api.Node_ACTIVE || n.State == api.Node_AWAY) {
+			room[n.Zone]++
+		}
+	}
+	switch fits := room.nodes() >= api.MaxReplicas && !room.crowd(api.MaxReplicas); {
+	case s.ReplicasByDefault && !fits:
+		e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = 0, false
+	case !s.ReplicasByDefault && fits && room.nodes() >= nodesForFive:
+		e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = api.MaxReplicas, true
+	}
 }
 
 // checkRoom refuses five replicas where there are not five nodes: who asks for them must get them.

@@ -37,3 +37,50 @@ func TestAGivenUpNodeIsEitherFilledAgainOrStaysEmptyForGood(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatHasLongBeenAwayIsRetiredUnlessItsZoneIsOut(t *testing.T) {
+	t.Parallel()
+	for _, wholeZone := range []bool{false, true} {
+		w := newWorld(t, 4)
+		if wholeZone {
+			w.nodes[3].node.Zone = "far"
+		}
+		w.run(5 * time.Second)
+		w.nodes[3].stop()
+		if w.run(55 * time.Minute); w.view().Drained(4) {
+			t.Fatal("the node is retired within an hour")
+		}
+		if w.run(10 * time.Minute); w.view().Drained(4) == wholeZone || w.view().Node(4).GivenUp {
+			t.Fatalf("the node is %v", w.view().Node(4))
+		}
+		if !wholeZone {
+			undrain := &api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: "n4"}}
+			w.refused(w.ask(w.request(undrain)).Error, api.Error_INVALID)
+		}
+	}
+}
+
+func TestTheCatalogHasFiveReplicasWhereThereIsRoom(t *testing.T) {
+	t.Parallel()
+	has := func(w *world, replicas int) {
+		t.Helper()
+		if w.run(20 * time.Second); len(w.view().Shard(api.CatalogShard).Members) != replicas {
+			t.Fatalf("the catalog is %v", w.view().Shard(api.CatalogShard))
+		}
+	}
+	w := newWorld(t, 6)
+	has(w, 3)
+	w.join("n7")
+	has(w, 5)
+	for _, name := range []string{"n7", "n6"} {
+		w.do(w.drain(name))
+	}
+	has(w, 5)
+	w.do(w.drain("n5")) // The default refuses no drain.
+	has(w, 3)
+
+	w = newWorld(t, 6)
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_SetReplicas{SetReplicas: &api.SetReplicas{Replicas: 3}}}))
+	w.join("n7")
+	has(w, 3)
+}

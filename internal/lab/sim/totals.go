@@ -11,6 +11,7 @@ import (
 
 // keepTotals must come before the indexes are created. That of customers keeps no sum, so its sums are of its records.
 func (l *workload) keepTotals() {
+	l.counting = true
 	l.open.definition.Totals, l.byCustomer.definition.Totals = &api.Totals{Sum: []string{"amount"}}, &api.Totals{}
 }
 

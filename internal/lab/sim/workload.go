@@ -53,6 +53,8 @@ type workload struct {
 	building bool
 	// accountCount is 0 unless some clients send transactions.
 	accountCount int
+	// counting says that further clients ask for totals.
+	counting bool
 }
 
 func newWorkload(w *world) *workload {

@@ -2154,7 +2154,10 @@ type QueryRequest struct {
 	// miss or repeat that row. Turn it on to page through a list whose order keeps changing. See journal/indexes/exact-walks.md.
 	Inexact bool `protobuf:"varint,27,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	// With `count`: the numbers in these fields of the counted rows are added up too. Other values count as 0.
-	Sum           []string `protobuf:"bytes,60,rep,name=sum,proto3" json:"sum,omitempty"`
+	Sum []string `protobuf:"bytes,60,rep,name=sum,proto3" json:"sum,omitempty"`
+	// The reply reflects every write that was acknowledged before the call, without its token. It is off since the index must first ask
+	// every shard of its table. Turn it on where the tokens cannot be had. See journal/indexes/consistent-queries.md.
+	Consistent    bool `protobuf:"varint,61,opt,name=consistent,proto3" json:"consistent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2327,6 +2330,13 @@ func (x *QueryRequest) GetSum() []string {
 		return x.Sum
 	}
 	return nil
+}
+
+func (x *QueryRequest) GetConsistent() bool {
+	if x != nil {
+		return x.Consistent
+	}
+	return false
 }
 
 // Bound is one end of a range of the sort fields.
@@ -3112,7 +3122,7 @@ const file_api_data_proto_rawDesc = "" +
 	"duplicates\x123\n" +
 	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowed\x12\x18\n" +
 	"\ainexact\x18\x19 \x01(\bR\ainexactB\t\n" +
-	"\a_lag_ms\"\xb3\x04\n" +
+	"\a_lag_ms\"\xd3\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -3137,7 +3147,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\flook_back_ms\x18\x1a \x01(\rR\n" +
 	"lookBackMs\x12\x18\n" +
 	"\ainexact\x18\x1b \x01(\bR\ainexact\x12\x10\n" +
-	"\x03sum\x18< \x03(\tR\x03sum\"=\n" +
+	"\x03sum\x18< \x03(\tR\x03sum\x12\x1e\n" +
+	"\n" +
+	"consistent\x18= \x01(\bR\n" +
+	"consistent\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
 	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xd8\x02\n" +

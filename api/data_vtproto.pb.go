@@ -738,6 +738,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	r.Total = m.Total
 	r.LookBackMs = m.LookBackMs
 	r.Inexact = m.Inexact
+	r.Consistent = m.Consistent
 	if rhs := m.Match; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2011,6 +2012,9 @@ func (this *QueryRequest) EqualVT(that *QueryRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Consistent != that.Consistent {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4067,6 +4071,18 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Consistent {
+		i--
+		if m.Consistent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Sum) > 0 {
 		for iNdEx := len(m.Sum) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Sum[iNdEx])
@@ -5590,6 +5606,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Consistent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10722,6 +10741,26 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sum = append(m.Sum, stringValue)
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Consistent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Consistent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

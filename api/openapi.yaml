@@ -434,6 +434,9 @@ components:
           properties: {gt: *optionalObject, gte: *optionalObject, lt: *optionalObject, lte: *optionalObject}
         prefix: *optionalObject
         order: {enum: [asc, desc, null]}
+        # consistent has the reply reflect every write that was acknowledged before the call. It is off since the index must first ask
+        # every shard of its table. Turn it on where the tokens cannot be had. See journal/indexes/consistent-queries.md.
+        consistent: *flag
         sum: {type: [array, "null"], maxItems: 8, uniqueItems: true, items: {type: string}, description: "With count, the fields to add up."}
         tokens: {type: [array, "null"], items: {type: string}, description: The page reflects the writes that returned these.}
         timeout_ms: *count

@@ -33,6 +33,9 @@ type Query struct {
 	Cursor string
 	// Tokens name writes that the rows must reflect, besides those of the session.
 	Tokens []string
+	// Consistent has the rows reflect every write that was acknowledged before the call, without its token. It is off since the index must
+	// first ask every shard of its table. Turn it on where the tokens cannot be had. See journal/indexes/consistent-queries.md.
+	Consistent bool
 	// Inexact goes on from a cursor even if a row has moved across it, instead of failing. It is off since the walk may then miss or
 	// repeat that row. Turn it on to page through a list whose order keeps changing. See journal/indexes/exact-walks.md.
 	Inexact bool
@@ -129,7 +132,7 @@ func (q Query) request() (_ *api.QueryRequest, err error) {
 	}
 	req := &api.QueryRequest{
 		Descending: q.Descending, Limit: uint32(min(q.Limit, math.MaxInt32)), Full: q.Full, Project: q.Project, Cursor: q.Cursor, Tokens: q.Tokens,
-		Inexact: q.Inexact, Sum: q.sum,
+		Inexact: q.Inexact, Sum: q.sum, Consistent: q.Consistent,
 	}
 	if req.Match, err = document(q.Match); err != nil {
 		return nil, err

@@ -26,6 +26,11 @@ func httpTotals(c curl) {
 	ask("by_id", `"match": {"id": 1}, "sum": ["n"]`, "1", `{"n":0.2}`)
 	ask("by_id", `"match": {"id": 9}, "sum": ["n"]`, "0", `{"n":0}`)
 
+	for id := 10; id < 20; id++ {
+		c.ok("POST totals/put", `{"record": {"id": %d, "shop": %d}}`, id, id)
+		c.equal(c.ok("POST totals/indexes/plain/query", `{"match": {"shop": %d}, "consistent": true, "count": true}`, id).get("count"), "1")
+	}
+
 	const query = "POST totals/indexes/kept/query"
 	c.refused(c.do(query, `{"match": {"shop": 1}, "sum": ["n"]}`), "400 invalid", "count")
 	c.refused(c.do(query, `{"match": {"shop": 1}, "count": true, "sum": ["n", "n"]}`), "400 invalid", "twice")

@@ -183,7 +183,8 @@ func queryCommand() *cobra.Command {
 	flags.IntVar(&q.Limit, "limit", defaultRows, "the size of the page, 1000 at most")
 	flags.StringVar(&q.Cursor, "cursor", "", "go on, or back, from the page that gave this")
 	flags.StringArrayVar(&q.Tokens, "token", nil, "reflect the write that gave this (may be repeated)")
-	// client.Query says why this is off, and when to turn it on.
+	// client.Query says why these two are off, and when to turn them on.
+	flags.BoolVar(&q.Consistent, "consistent", false, "reflect every write that has been acknowledged, without its token")
 	flags.BoolVar(&q.Inexact, "inexact", false, "go on even if a row has moved across the cursor, and so is missed or repeated")
 	// --full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if
 	// the index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.

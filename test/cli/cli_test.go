@@ -152,7 +152,7 @@ func indexes(s shell) {
 	s.ok(query+" --sum total,at --json", `^\{"count":2,"sum":\{"at":40,"total":12\},"lag_ms":`)
 	s.ok("index create orders worth --partition shop --totals total", `is ready`)
 	s.ok("index show orders worth", `totals +count, ?total`)
-	s.ok("query orders worth shop=4 --sum total", `COUNT +SUM OF total +LAG\n3 +18 `)
+	s.ok("query orders worth shop=4 --sum total --consistent", `COUNT +SUM OF total +LAG\n3 +18 `)
 	s.ok("index verify orders worth", `no drift`)
 	s.ok("index create orders counts --partition shop --totals=", `is ready`)
 	s.ok("index show orders counts", `totals +count\n`)

@@ -410,6 +410,13 @@ func (r *rig) tokens(t *testing.T) {
 		if page := must(r.Query(t.Context(), query)); page.Count != 0 {
 			t.Fatalf("a page has the closed order %v", page.Items)
 		}
+		order["phase"] = s(fmt.Sprint("sent", i))
+		must(r.PutItem(t.Context(), &dynamodb.PutItemInput{TableName: query.TableName, Item: order}))
+		consistent := *query
+		consistent.ConsistentRead, consistent.ExpressionAttributeValues = new(true), item{":p": order["phase"]}
+		if page := must(r.Query(t.Context(), &consistent)); page.Count != 1 {
+			t.Fatalf("a consistent page has %v", page.Items)
+		}
 	}
 	_, err := r.Query(t.Context(), query, dynamodb.WithAPIOptions(smithyhttp.SetHeaderValue("Ledgerline-Token", "damaged")))
 	wantCode(t, err, "ValidationException")

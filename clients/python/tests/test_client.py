@@ -221,7 +221,8 @@ class ClientTest(unittest.TestCase):
         totals = session.table(self.name).index("worth").totals({"shop": 1}, ["n", "id"])
         self.assertEqual(totals.count, 4)
         self.assertEqual(totals.sum, {"n": Decimal("1234567890123456789012345678901234568.75"), "id": 6})
-        self.assertEqual(index.totals({"shop": 2}).count, 0)
+        self.table.put({"id": 9, "shop": 2})
+        self.assertEqual(index.totals({"shop": 2}, consistent=True).count, 1)
         self.assertRaises(ledgerline.Invalid, index.totals, {"shop": 1}, "n")
 
     def test_batches(self) -> None:

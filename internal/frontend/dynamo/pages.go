@@ -160,7 +160,12 @@ func (r *reading) checkGlobal() error {
 	return nil
 }
 
-var errConsistentRead = invalid("Consistent reads are not supported on global secondary indexes")
+var errConsistentRead = invalid("Consistent reads are not supported on global secondary indexes, except in a query")
+
+// asksEveryShard reports whether a query must be a consistent one. A lookup by a unique value always is.
+func (r *reading) asksEveryShard() bool {
+	return r.ConsistentRead && r.global() && !r.index.Definition.Unique
+}
 
 // rows is one of our own pages.
 type rows struct {
@@ -378,9 +383,7 @@ func (c *call) query(r *queryRequest) error {
 		if err := read.locate(t); err != nil {
 			return err
 		}
-		if r.ConsistentRead && read.global() && !read.index.Definition.Unique { // A lookup by a unique value is always consistent.
-			return errConsistentRead
-		}
+		q.Consistent = read.asksEveryShard()
 		return first(tests.bound(q, read.keys[0]), r.checkFilter(read.filter, read.keys[0]), read.checkStart(keyCondition, q.Match))
 	}); err != nil {
 		return err

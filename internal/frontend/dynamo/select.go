@@ -216,8 +216,11 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 		if err = read.locate(t); err == nil {
 			queries, err = s.queries(read.keys[0])
 		}
-		if err == nil && r.ConsistentRead && read.global() && (queries == nil || !read.index.Definition.Unique) {
+		if err == nil && r.ConsistentRead && read.global() && queries == nil {
 			return errConsistentRead
+		}
+		for _, q := range queries {
+			q.Consistent = read.asksEveryShard()
 		}
 		return err
 	}); err != nil {

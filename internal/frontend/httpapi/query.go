@@ -27,6 +27,8 @@ type queryBody struct {
 	Order  *string    `json:"order"`
 	Tokens []string   `json:"tokens"`
 	Sum    []string   `json:"sum"`
+	// api.QueryRequest says why this is off, and when to turn it on.
+	Consistent bool `json:"consistent"`
 }
 
 type sortRange struct {
@@ -71,7 +73,7 @@ func (b queryBody) request(t target) (*api.QueryRequest, error) {
 		Lower: bound(b.Range.GT, b.Range.GTE), Upper: bound(b.Range.LT, b.Range.LTE),
 		Descending: b.Order != nil && *b.Order == "desc", Tokens: b.Tokens, Cursor: b.Cursor, Inexact: b.Inexact,
 		Filter: filter.Conjuncts(), Limit: b.Limit, Full: b.Full, After: b.After, Project: b.Project, Count: b.Count, MaxBytes: b.MaxBytes,
-		Sum: b.Sum,
+		Sum: b.Sum, Consistent: b.Consistent,
 	}, err
 }
 

@@ -140,6 +140,8 @@ func (c *checker) count(op *history.Op) {
 	case x == nil:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.
+	case op.Search.Consistent:
+		kind = "consistent"
 	case op.Search.Count:
 		kind = "total"
 	case x.Unique:

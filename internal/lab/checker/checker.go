@@ -215,8 +215,8 @@ func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 			return "only a write can be refused so"
 		}
 	case history.NotCurrent:
-		if op.Search == nil || len(op.Search.Tokens) == 0 {
-			return "only a query with a token can be not current"
+		if op.Search == nil || len(op.Search.Tokens) == 0 && !op.Search.Consistent {
+			return "only a consistent query, or one with a token, can be not current"
 		}
 	case history.CursorExpired:
 		if op.Search == nil || op.Search.Cursor == "" || op.Search.Inexact {

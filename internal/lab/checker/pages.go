@@ -81,6 +81,9 @@ func (c *checker) checkPages(x *index) {
 
 // completeSince returns the time as of which the answer to a query claims to be complete.
 func completeSince(op *history.Op) time.Duration {
+	if op.Search.Consistent {
+		return op.Sent
+	}
 	if op.LagMs == nil {
 		return dawn
 	}

@@ -119,6 +119,7 @@ type Search struct {
 	Filter     *api.Condition `json:"filter,omitempty"`
 	Full       bool           `json:"full,omitempty"`
 	Inexact    bool           `json:"inexact,omitempty"`
+	Consistent bool           `json:"consistent,omitempty"`
 	// Count asks for the number of all the rows, and for the sums of some fields.
 	Count bool     `json:"count,omitempty"`
 	Sum   []string `json:"sum,omitempty"`
@@ -203,7 +204,7 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	op.Search = &Search{
 		Match: Decode(req.Match), Lower: bound(req.Lower), Upper: bound(req.Upper), Descending: req.Descending,
 		Limit: int(req.Limit), Cursor: req.Cursor, Filter: req.Where(), Full: req.Full || req.Index == "", Tokens: req.Tokens,
-		Inexact: req.Inexact, Count: req.Count, Sum: req.Sum,
+		Inexact: req.Inexact, Count: req.Count, Sum: req.Sum, Consistent: req.Consistent,
 	}
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// In some schedules the indexes keep totals, and further clients ask for those.
+// In some schedules the indexes keep totals, and further clients ask for those, and for consistent pages.
 
 // keepTotals must come before the indexes are created. That of customers keeps no sum, so its sums are of its records.
 func (l *workload) keepTotals() {
@@ -24,6 +24,7 @@ func (l *workload) totalOf(req *api.QueryRequest, sum ...string) *api.QueryReque
 	if l.chance(70) {
 		req.Sum = sum
 	}
+	req.Consistent = l.chance(25)
 	return req
 }
 
@@ -48,6 +49,7 @@ func (l *workload) count(c *client) {
 }
 
 // reopen closes an order of the merchant that is spread, asks for a total with or without its token, and opens it again meanwhile.
+// A consistent page must then have it.
 func (l *workload) reopen(c *client) {
 	if l.stopped {
 		l.running--
@@ -62,7 +64,9 @@ func (l *workload) reopen(c *client) {
 		l.running++
 		c.query(req, func(*api.QueryReply) { l.running-- })
 		c.write(l.newWrite(api.WriteRequest_UPDATE, orders, key, fields{"status": "open", "merchant": match["merchant"]}), func(*api.WriteReply) {
-			l.after(l.upTo(200*time.Millisecond), func() { l.reopen(c) })
+			page := l.search(l.open, match)
+			page.Consistent = true
+			c.query(page, func(*api.QueryReply) { l.after(l.upTo(200*time.Millisecond), func() { l.reopen(c) }) })
 		})
 	})
 }

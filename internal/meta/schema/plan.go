@@ -46,6 +46,8 @@ type Plan struct {
 	Whole bool
 	// Total asks for the number of rows in all of the range.
 	Total bool
+	// Consistent asks for every write that has been acknowledged.
+	Consistent bool
 	// Sum has the paths whose numbers a count adds up.
 	Sum []string
 	// Format is the cluster's data format, which settles what the filter means.
@@ -80,7 +82,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 	}
 	p := &Plan{
 		Value: value, Lo: value, Hi: keys.PrefixEnd(value),
-		Descending: q.Descending, index: x,
+		Descending: q.Descending, Consistent: q.Consistent, index: x,
 	}
 	if q.Lower != nil {
 		p.Lo, err = p.edge(q.Lower.Fields, q.Lower.Exclusive)

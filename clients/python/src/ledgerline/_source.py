@@ -59,12 +59,14 @@ class SourceCalls:
         project: Sequence[str] | None = None,
         count: bool = False,
         sum: Sequence[str] | None = None,
+        consistent: bool = False,
         inexact: bool = False,
     ) -> Steps[Page]:
         """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)].
 
         If a row has moved across the cursor, it raises CursorExpired, or NotCurrent if there are tokens. For a list
         whose order keeps changing, inexact goes on instead, and may miss or repeat that row.
+        With consistent it reflects every acknowledged write, for which the index first asks every shard of its table.
         """
         own = self._session._token_for(self._path) if self._session else ""
         reply = yield from self._client._read(
@@ -83,6 +85,7 @@ class SourceCalls:
             project=project,
             count=count,
             sum=sum,
+            consistent=consistent or None,
             inexact=inexact or None,  # An older node refuses the name.
         )
         return page_of(reply)

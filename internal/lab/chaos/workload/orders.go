@@ -159,6 +159,11 @@ func (k *worker) page(query *api.QueryRequest) {
 	if !k.Upgrading && k.chance(10) {
 		k.total(query)
 	}
+	if !k.Upgrading && k.chance(5) {
+		consistent := query.CloneVT()
+		consistent.Consistent, consistent.Tokens = true, nil
+		k.Query(consistent)
+	}
 	for op := k.Query(query); op.Cursor != "" && k.chance(40); op = k.Query(query) {
 		query.Cursor = op.Cursor
 	}
@@ -173,6 +178,7 @@ func (k *worker) total(query *api.QueryRequest) {
 	if k.chance(70) && !strings.Contains(query.Index, "status") { // Those would have to read most of the table.
 		query.Sum = []string{"total"}
 	}
+	query.Consistent = k.chance(20)
 	k.Query(query)
 }
 

@@ -91,7 +91,7 @@ func (l Lag) Raise(page *wire.Reply) {
 
 // NotCurrent is the error for a query whose deadline came before its index had reached its tokens (P3).
 func NotCurrent(index string, lag Lag, rng *rand.Rand) *api.Error {
-	err := api.Errorf(api.Error_NOT_CURRENT, "index %q has not yet reached a token; try again, or query without it", index)
+	err := api.Errorf(api.Error_NOT_CURRENT, "index %q has not yet reached the writes that the query asks for; try again, or query without tokens or `consistent`", index)
 	err.LagMs = lag.Milliseconds()
 	err.RetryAfterMs = 25 + rng.Uint32N(75)
 	return err

@@ -25,7 +25,7 @@ func (s *Server) countBucket(req *shard.Request, p plan, done func(page)) {
 		s.scanBucket(req, p, done)
 		return
 	}
-	if len(p.positions) > 0 {
+	if p.demandsWrites() {
 		s.noteTokens(req, p, s.entries.Lag)
 	} else {
 		req.Late = func() *api.Error {

@@ -51,6 +51,9 @@ func withTokens(s *state.State, catalog *topology.View, checked *schema.Plan, to
 	}, nil
 }
 
+// demandsWrites reports whether the query is not_current if it cannot reflect some writes in time.
+func (p plan) demandsWrites() bool { return len(p.positions) > 0 || p.Consistent }
+
 // nameWrites has a read of some records name the tokens' writes that its base shard must have: its own, and those of
 // the shards that had the records before it. This shard may have such a write, and not yet know that the table has lost it.
 func (s *Server) nameWrites(read *wire.Read, p plan, to api.ShardID) {

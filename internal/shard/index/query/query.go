@@ -51,6 +51,8 @@ type Entries interface {
 	// that is safe. Between them they see to a barrier. If they cannot, they let the request fail.
 	Await(req *shard.Request, positions []token.Position, read func())
 	Confirm(req *shard.Request, reply *wire.Reply)
+	// AwaitPresent calls done once Scan reflects all that the table has committed by now.
+	AwaitPresent(req *shard.Request, done func())
 	// NoteBasis must be called with whatever is read before its barrier. After that, WasLeased reports whether it was rightly trusted.
 	NoteBasis(*shard.Basis)
 	WasLeased(shard.Basis) bool
@@ -258,8 +260,17 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	})
 }
 
+// await is Entries.Await for all that a query must reflect.
+func (s *Server) await(req *shard.Request, p plan, read func()) {
+	if !p.Consistent {
+		s.entries.Await(req, p.positions, read)
+		return
+	}
+	s.entries.AwaitPresent(req, func() { s.entries.Await(req, p.positions, read) })
+}
+
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
-	s.entries.Await(req, p.positions, func() {
+	s.await(req, p, func() {
 		width := s.entries.Width(p.Value)
 		s.scatterGather(req, q, p, width, func(whole page) {
 			if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
@@ -298,7 +309,7 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), p.pageBytes)
 	p.roundBytes, p.salt = max(p.pageBytes, sharedRoundBytes), req.GetBucket().Salt
 	p.movesPassed = req.GetBucket().MovesPassed
-	s.entries.Await(req, p.positions, func() {
+	s.await(req, p, func() {
 		s.readBucket(req, p, req.GetBucket(), func(part page) {
 			reply := &wire.Reply{Result: &wire.Reply_Bucket{Bucket: part.asBucket(p)}}
 			s.recycle(part)

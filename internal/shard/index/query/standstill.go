@@ -99,6 +99,10 @@ func (v *storedEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Ent
 	v.State.Scan(lo, hi, p.Descending, func(e state.Entry) bool { return visit(e, false) })
 }
 
+func (v *storedEntries) AwaitPresent(req *shard.Request, _ func()) {
+	req.Fail(freshness.NotCurrent(v.Index.Name, freshness.Unknown, v.term.Rand()))
+}
+
 func (v *storedEntries) Settle(req *shard.Request, _ func()) { req.Fail(cannotDecide(v.ID)) }
 
 func (*storedEntries) NoteBasis(*shard.Basis)     {}

@@ -49,5 +49,8 @@ func (e *env) Allowance(class cause.Class, _ uint64) float64 {
 	if class == cause.Lookup && e.Rest > 0 {
 		return sched.LeastShare
 	}
+	if class == cause.Copy && !e.NoClients {
+		return sched.CopyShare
+	}
 	return 1
 }

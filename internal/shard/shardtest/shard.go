@@ -34,6 +34,8 @@ type Shard struct {
 	Disk *wire.FullDisk
 	// MajorityGivenUp is what its leaders are told of an operator's give-up.
 	MajorityGivenUp bool
+	// NoClients says that its lane has none, where it usually counts as having some.
+	NoClients bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
 	// Busy is how long a request's work waits for its turn on the lane.

@@ -32,6 +32,12 @@ const (
 	// they are full. All sources start together, before any destination could pace them.
 	firstChunkRows = 512
 	chunkGrowth    = 4
+	// A chunk's bounds are there for the clients' sake. Where there are none, a part's round of the log costs more than its
+	// entries. So the bounds then double with each quick chunk, up to so many times. See journal/storage/sorted-tables.md.
+	maxScale   = 8
+	quickChunk = chunkTimeout / 6
+	// They double only while the memory has room for so many chunks like the last.
+	roomyChunks = 8
 	// After a failure, a scan waits this long.
 	scanRetry = 250 * time.Millisecond
 	// A chunk that follows a failure is not paced by the lane, so all of a node's may be under way at once. They end at this size.
@@ -100,6 +106,8 @@ type scanner struct {
 	builds []api.BuildID
 	cursor []byte
 	rows   int // of the last chunk
+	// scale is how many times the usual bounds its next chunk has, or 0 at first.
+	scale int
 	// alone keeps other builds away from one whose last chunk failed, for they would wait for its timeouts.
 	alone bool
 	// needs is the size of a chunk that found no room. It is not read again before there is that much.
@@ -158,8 +166,11 @@ func (f *Backfiller) beginChunk(s *scanner, finish func()) {
 		later()
 		return
 	}
-	s.rows = min(max(chunkGrowth*s.rows, firstChunkRows), f.chunkRows)
-	c := &chunk{table: f.shard.Table(), cursor: s.cursor, rows: s.rows, bytes: maxChunkBytes}
+	if s.scale == 0 || !shard.HasNoClients(f.term) {
+		s.scale = 1
+	}
+	s.rows = min(max(chunkGrowth*s.rows, firstChunkRows), s.scale*f.chunkRows)
+	c := &chunk{table: f.shard.Table(), cursor: s.cursor, rows: s.rows, bytes: s.scale * maxChunkBytes, scale: s.scale}
 	c.lsn, c.packed = f.shard.Position().Lsn, !version.Behind(f.term.View().Format)
 	if s.alone {
 		c.bytes = retryChunkBytes
@@ -170,7 +181,7 @@ func (f *Backfiller) beginChunk(s *scanner, finish func()) {
 	f.readChunk(c, func() {
 		release, charged := room.ReserveBeyond(f.term, c.size)
 		if s.needs = 0; !charged {
-			s.needs = c.size
+			s.needs, s.scale = c.size/s.scale, 1
 			later()
 			return
 		}
@@ -180,12 +191,24 @@ func (f *Backfiller) beginChunk(s *scanner, finish func()) {
 			// the lane's other scans should not each queue behind this one's timeout.
 			leaveLane()
 		}
+		sentAt := f.term.Now()
 		f.deliverChunk(c, func() {
 			release()
 			leaveLane()
+			s.scale = f.nextScale(c, f.term.Now()-sentAt)
 			f.endChunk(s, c)
 		})
 	})
+}
+
+func (f *Backfiller) nextScale(c *chunk, took time.Duration) int {
+	switch {
+	case slices.ContainsFunc(c.deliveries, func(d *delivery) bool { return d.failed || d.metClients }):
+		return 1
+	case took > quickChunk || f.chunkRoom().LacksRoom(f.term.Rand(), roomyChunks*c.size) != nil:
+		return max(c.scale/2, 1)
+	}
+	return min(2*c.scale, maxScale)
 }
 
 // chunkRoom returns a request that nobody has sent, by which a chunk is charged to the table.

@@ -31,8 +31,8 @@ const (
 	// Sorting and packing so many entries takes about as long as reading a slice of records.
 	sliceEntries  = 4 * layout.SliceRows
 	maxChunkBytes = 1 << 20 // for all its builds together
-	// One large record can have such an entry in every build. Those that come after so many bytes are left to a later chunk.
-	cutChunkBytes = maxChunkBytes * 3 / 2
+	// One large record can have such an entry in every build. Those that come after so many more bytes are left to a later chunk.
+	excessChunkBytes = maxChunkBytes / 2
 	// A destination applies its part in one go, so no part has more entries than this.
 	maxPartEntries = 512
 	// Further parts wait while so many entries are on their way, for each job that the lane can spare.
@@ -52,6 +52,8 @@ type chunk struct {
 	cursor, limit []byte
 	rows          int
 	bytes         int // it ends once it has so many
+	// scale multiplies the bounds on its slices and its parts.
+	scale int
 
 	read  int
 	size  int // of the entries that have been made
@@ -70,7 +72,11 @@ type delivery struct {
 	size     int
 	scratch  []byte // has the entries of one record
 
+	scale int // the chunk's
+
 	failed bool
+	// metClients says that some destination has other work.
+	metClients bool
 	nextAt time.Duration // when its destinations want more
 }
 
@@ -90,7 +96,7 @@ func (c *chunk) include(b *Build) {
 	if wrapped(progress) && (c.limit == nil || bytes.Compare(progress.Origin, c.limit) < 0) {
 		c.limit = progress.Origin
 	}
-	d := &delivery{build: b, progress: progress, gathered: map[api.ShardID]*wire.ChunkBuilder{}}
+	d := &delivery{build: b, progress: progress, scale: c.scale, gathered: map[api.ShardID]*wire.ChunkBuilder{}}
 	d.parts, c.deliveries = map[api.ShardID]chunkPart{}, append(c.deliveries, d)
 }
 
@@ -120,7 +126,7 @@ func (c *chunk) makeParts() (all bool) {
 			gathered := d.gathered[r.Shard]
 			if gathered == nil {
 				continue
-			} else if entries >= sliceEntries {
+			} else if entries >= c.scale*sliceEntries {
 				return false
 			}
 			part := chunkPart{gathered.Chunk(c.packed), gathered.Len()}
@@ -134,7 +140,7 @@ func (c *chunk) makeParts() (all bool) {
 }
 
 func (c *chunk) readSlice(space kv.Reader) {
-	left, next := layout.SliceRows, c.limit
+	left, next := c.scale*layout.SliceRows, c.limit
 	c.atEnd = true
 	layout.ReaderOf(space).Scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
 		if c.full || left == 0 {
@@ -147,7 +153,7 @@ func (c *chunk) readSlice(space kv.Reader) {
 		c.read++
 		c.full = c.read == c.rows
 		for i, d := range c.deliveries {
-			if c.size >= cutChunkBytes {
+			if c.size >= c.scale*maxChunkBytes+excessChunkBytes {
 				c.deliveries = slices.Delete(c.deliveries, i, len(c.deliveries))
 				break
 			}
@@ -185,7 +191,7 @@ func (d *delivery) gather(e schema.Entry, stored *wire.Stored) (full bool) {
 	before := part.Bytes()
 	part.Add(&wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
 	d.size += part.Bytes() - before
-	return part.Len() >= maxPartEntries
+	return part.Len() >= d.scale*maxPartEntries || part.Bytes() >= maxChunkBytes
 }
 
 // deliverChunk calls done once each build has either logged its progress or failed.
@@ -242,7 +248,7 @@ func (f *Backfiller) sendParts(d *delivery, partFor func(to api.ShardID) chunkPa
 	waiting, entries := 0, 0 // the parts that are on their way, and their entries
 	var send func()
 	send = func() {
-		for ; len(unsent) > 0 && float64(entries) < max(entriesInFlight*f.term.Allowance(cause.Bulk, 0), leastInFlight) && !d.failed; unsent = unsent[1:] {
+		for ; len(unsent) > 0 && float64(entries/d.scale) < max(entriesInFlight*f.term.Allowance(cause.Bulk, 0), leastInFlight) && !d.failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
 			if part.Chunk == nil {
 				continue
@@ -256,7 +262,7 @@ func (f *Backfiller) sendParts(d *delivery, partFor func(to api.ShardID) chunkPa
 				waiting--
 				entries -= part.entries
 				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
-				d.failed = d.failed || reply.Error != nil
+				d.failed, d.metClients = d.failed || reply.Error != nil, d.metClients || !reply.GetChunk().GetIdle()
 				d.nextAt = max(d.nextAt, f.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
 				send()
 			})

@@ -31,7 +31,8 @@ const (
 	// log takes 20 ms or more however small its entry is. That is time on the wire, and keeps nothing busy.
 	leastCostLimit, costPerByte = 2 * time.Millisecond, 125 * time.Nanosecond
 	// Sources begin together, and send again after a timeout. So a shard refuses chunks while its log has so many bytes of them to apply.
-	maxOpenBytes = 4 << 20
+	// Without clients it gets larger ones, and nobody waits behind them.
+	maxOpenBytes, maxIdleOpenBytes = 4 << 20, 16 << 20
 )
 
 // pace is a rate limiter whose currency is the log's time.
@@ -69,7 +70,7 @@ func chunkShare(spare float64, sources int, resharding bool) float64 {
 
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
 func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
-	if in.pace.bytes >= maxOpenBytes {
+	if in.pace.bytes >= maxIdleOpenBytes || in.pace.bytes >= maxOpenBytes && !shard.HasNoClients(in.term) {
 		req.Fail(shard.Overloaded(in.term, cause.Bulk, cause.IndexBehind, "the index has yet to log the chunks that it has been sent"))
 		return
 	}
@@ -86,7 +87,8 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged", req.From.Shard))
 			return
 		}
-		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source)}}})
+		reply := &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source), Idle: shard.HasNoClients(in.term)}
+		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: reply}})
 		if chunk.Done {
 			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.
 			in.awaitLSN(in.sources[source], chunk.Lsn, &wait{done: func() {}})

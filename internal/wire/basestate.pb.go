@@ -1945,7 +1945,11 @@ type Pull struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Copy                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The child is in no hurry, so a parent that is not yet sealed waits a little for that.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// From data format 6 on: the answer may have a table.
+	Tables bool `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`
+	// The child's lane has next to no clients, so a large answer would hold up nobody there.
+	Idle          bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1994,6 +1998,20 @@ func (x *Pull) GetWait() bool {
 	return false
 }
 
+func (x *Pull) GetTables() bool {
+	if x != nil {
+		return x.Tables
+	}
+	return false
+}
+
+func (x *Pull) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
 // Pulled has rows as the child is to store them.
 type Pulled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2003,6 +2021,8 @@ type Pulled struct {
 	Changed []*Row `protobuf:"bytes,2,rep,name=changed,proto3" json:"changed,omitempty"`
 	// Rows that are new to it.
 	Scanned []*Row `protobuf:"bytes,3,rep,name=scanned,proto3" json:"scanned,omitempty"`
+	// More of those, as a kv.Table: the records and their patches, tombstones and local entries.
+	Table []byte `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	// The parent has more to send at once.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// The child's share of the next entries in the parent's trail.
@@ -2058,6 +2078,13 @@ func (x *Pulled) GetChanged() []*Row {
 func (x *Pulled) GetScanned() []*Row {
 	if x != nil {
 		return x.Scanned
+	}
+	return nil
+}
+
+func (x *Pulled) GetTable() []byte {
+	if x != nil {
+		return x.Table
 	}
 	return nil
 }
@@ -3107,14 +3134,17 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12%\n" +
 	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\x12$\n" +
 	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\x12!\n" +
-	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"E\n" +
+	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"q\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xd5\x01\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
+	"\x06tables\x18\x03 \x01(\bR\x06tables\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xeb\x01\n" +
 	"\x06Pulled\x12%\n" +
 	"\x02to\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x02to\x12.\n" +
 	"\achanged\x18\x02 \x03(\v2\x14.ledgerline.wire.RowR\achanged\x12.\n" +
-	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x12\n" +
+	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\fR\x05table\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x120\n" +
 	"\x05trail\x18\xb7\x02 \x03(\v2\x19.ledgerline.v1.TrailEntryR\x05trail\"-\n" +
 	"\x03Row\x12\x10\n" +

@@ -699,6 +699,8 @@ func (m *Pull) CloneVT() *Pull {
 	r := new(Pull)
 	r.From = m.From.CloneVT()
 	r.Wait = m.Wait
+	r.Tables = m.Tables
+	r.Idle = m.Idle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -730,6 +732,11 @@ func (m *Pulled) CloneVT() *Pulled {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Scanned = tmpContainer
+	}
+	if rhs := m.Table; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Table = tmpBytes
 	}
 	if rhs := m.Trail; rhs != nil {
 		tmpContainer := make([]*api.TrailEntry, len(rhs))
@@ -2117,6 +2124,12 @@ func (this *Pull) EqualVT(that *Pull) bool {
 	if this.Wait != that.Wait {
 		return false
 	}
+	if this.Tables != that.Tables {
+		return false
+	}
+	if this.Idle != that.Idle {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2171,6 +2184,9 @@ func (this *Pulled) EqualVT(that *Pulled) bool {
 		}
 	}
 	if this.More != that.More {
+		return false
+	}
+	if string(this.Table) != string(that.Table) {
 		return false
 	}
 	if len(this.Trail) != len(that.Trail) {
@@ -4601,6 +4617,26 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Idle {
+		i--
+		if m.Idle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Tables {
+		i--
+		if m.Tables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Wait {
 		i--
 		if m.Wait {
@@ -4679,6 +4715,13 @@ func (m *Pulled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xba
 		}
+	}
+	if len(m.Table) > 0 {
+		i -= len(m.Table)
+		copy(dAtA[i:], m.Table)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Table)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.More {
 		i--
@@ -6344,6 +6387,12 @@ func (m *Pull) SizeVT() (n int) {
 	if m.Wait {
 		n += 2
 	}
+	if m.Tables {
+		n += 2
+	}
+	if m.Idle {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6372,6 +6421,10 @@ func (m *Pulled) SizeVT() (n int) {
 	}
 	if m.More {
 		n += 2
+	}
+	l = len(m.Table)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Trail) > 0 {
 		for _, e := range m.Trail {
@@ -11560,6 +11613,46 @@ func (m *Pull) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Wait = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tables = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Idle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11735,6 +11828,37 @@ func (m *Pulled) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Table = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 311:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)

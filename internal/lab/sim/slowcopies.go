@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -81,6 +82,9 @@ func (c *copyWatch) notePull(child api.ShardID, pulled *wire.Pulled) {
 	}
 	s.furthest, s.ended = bytes.Clone(to.Cursor), to.Scanned
 	s.advancedAt, c.rows = c.now, c.rows+len(pulled.Scanned)
+	for range kv.Table(pulled.Table).All {
+		c.rows++
+	}
 	if !s.ended && c.now > max(c.began+mustGainAfter, s.countedAt+settleTimeout) {
 		ahead := c.rowsFrom(to.Parent, s.furthest)
 		s.outrun = s.outrun || s.countedAt != 0 && ahead >= s.rowsAhead

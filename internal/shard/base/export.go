@@ -22,7 +22,9 @@ type export struct {
 	rows, bytes int
 	// divides says that the pull may end inside a commit.
 	divides bool
-	lsn     api.LSN
+	// tables says that the child takes a table.
+	tables bool
+	lsn    api.LSN
 	// trailBytes is how much of the trail goes along, and sealed says that writes are waiting.
 	trailBytes int
 	sealed     bool
@@ -52,15 +54,27 @@ func (e *export) wants(key []byte) bool {
 	return e.first <= hash && hash <= e.last
 }
 
-// childsPartOf returns what the child is to store of a row that the scan has met, or nil.
-func (e *export) childsPartOf(key, value []byte) *wire.Row {
-	switch {
+// addScanned gives the child what it is to store of a row that the scan has met, and returns how many bytes that takes.
+func (e *export) addScanned(key, value []byte) (size int) {
+	var row *wire.Row
+	switch p := e.pulled; {
 	case key[0] == packPrefix:
-		return packForChild(value, e.first, e.last, e.pulled.To)
-	case e.wants(key):
-		return rowForChild(key, bytes.Clone(value), e.pulled.To)
+		row = packForChild(value, e.first, e.last, p.To)
+	case !e.wants(key):
+	case e.tables && bytes.IndexByte(tabledPrefixes, key[0]) >= 0:
+		if p.Table == nil {
+			p.Table = make([]byte, 0, min(e.bytes, e.rows*(len(key)+len(value)))*9/8)
+		}
+		before := len(p.Table)
+		p.Table = kv.Table(p.Table).With(key, valueForChild(key, value, p.To))
+		return len(p.Table) - before
+	default:
+		row = rowForChild(key, bytes.Clone(value), p.To)
 	}
-	return nil
+	if row != nil {
+		e.pulled.Scanned = append(e.pulled.Scanned, row)
+	}
+	return row.SizeVT()
 }
 
 // readChanged stops after the row that fills the pull. One transaction may have touched a hundred records, and each may
@@ -113,9 +127,7 @@ func (e *export) readScanned(space kv.Reader, cursor []byte) (next []byte, rows 
 				return false
 			}
 			rows++
-			if row := e.childsPartOf(key, value); row != nil {
-				e.pulled.Scanned, size = append(e.pulled.Scanned, row), size+row.SizeVT()
-			}
+			size += e.addScanned(key, value)
 			return true
 		})
 		if next != nil {

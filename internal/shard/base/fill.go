@@ -1,12 +1,14 @@
 package base
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -34,6 +36,11 @@ func (m *machine) fill(p *wire.Pulled) {
 	for _, row := range p.Scanned {
 		m.storeRow(row, false)
 	}
+	for key := range kv.Table(p.Table).All {
+		m.countRow(key, 1)
+	}
+	m.space.Ingest(p.Table)
+	m.state.LastKey = bytes.Clone(m.state.LastKey) // It may point into the command.
 	for _, entry := range p.Trail {
 		m.state.TrailEnd = trail.Rows(trailPrefix).Append(m.space, m.state.TrailEnd, entry)
 	}

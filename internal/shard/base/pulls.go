@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -60,7 +62,9 @@ func (c *child) pull(from *wire.Copy, done func(*wire.Reply)) {
 
 func (c *child) sendPull(p *pulling, from *wire.Copy) *openPull {
 	call, began := &openPull{from: from}, c.term.Now()
-	req := &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}
+	pull := &wire.Pull{From: from, Wait: c.caughtUp, Tables: !version.Lacks(c.term.View().Format, version.Format6)}
+	pull.Idle = pull.Tables && p.timeout == minPullTimeout && p.failure == nil && shard.HasNoClients(c.term)
+	req := &wire.Request{Op: &wire.Request_Pull{Pull: pull}}
 	c.term.Call(from.Parent, req, p.timeout, func(reply *wire.Reply) {
 		if took := c.term.Now() - began; p.last == call && (reply.Error == nil || took >= p.timeout/2) {
 			p.timeout = min(max(2*took, minPullTimeout), maxPullTimeout)

@@ -17,6 +17,9 @@ import (
 // copiedPrefixes begin the keys of those rows. They are in order.
 var copiedPrefixes = []byte{capturedPrefix, idempotencyPrefix, packPrefix, patchPrefix, recordPrefix, tombstonePrefix, undoPrefix, localPrefix}
 
+// tabledPrefixes are those of the rows that a child gets as a sorted table: most of a shard's, and none whose key changes on the way.
+var tabledPrefixes = []byte{patchPrefix, recordPrefix, tombstonePrefix, localPrefix}
+
 // epochBytes is the size of the epoch's number, which follows the prefix in the keys of results and undo records.
 const epochBytes = 4
 
@@ -38,22 +41,27 @@ func hashOfRow(table *api.Table, key []byte) uint64 {
 // rowForChild moves a row from its parent's epochs to the child's first. Each parent
 // numbers its epochs in its own way, and to keep a result for longer is always safe. It takes the value over.
 func rowForChild(key, value []byte, from *wire.Copy) *wire.Row {
-	row := &wire.Row{Key: bytes.Clone(key), Value: value}
+	row := &wire.Row{Key: bytes.Clone(key), Value: valueForChild(key, value, from)}
+	if key[0] == idempotencyPrefix || key[0] == undoPrefix {
+		clear(row.Key[1 : 1+epochBytes])
+	}
+	return row
+}
+
+// valueForChild returns the value itself unless that has to change.
+func valueForChild(key, value []byte, from *wire.Copy) []byte {
 	switch key[0] {
 	case idempotencyPrefix:
-		clear(row.Key[1 : 1+epochBytes])
 		var result wire.IdempotencyRecord
 		if wire.MustReread(&result, value); len(value) > 0 && result.Shard == 0 {
 			result.Shard = from.Parent // A retry gets the very token that the first try got.
-			row.Value = wire.Encode(&result)
+			return wire.Encode(&result)
 		}
-	case undoPrefix:
-		clear(row.Key[1 : 1+epochBytes])
 	case tombstonePrefix:
 		var t wire.Tombstone
 		if wire.MustReread(&t, value); len(value) > 0 {
 			t.UndoBeforeEpoch = 1 // With 0 the row could be empty, which would mean that it has gone.
-			row.Value = wire.Encode(&t)
+			return wire.Encode(&t)
 		}
 	case recordPrefix, patchPrefix:
 		var stored wire.Stored
@@ -64,10 +72,10 @@ func rowForChild(key, value []byte, from *wire.Copy) *wire.Row {
 		}
 		if stored.UndoBeforeEpoch != before {
 			stored.UndoBeforeEpoch = before
-			row.Value = wire.Encode(&stored)
+			return wire.Encode(&stored)
 		}
 	}
-	return row
+	return value
 }
 
 // packForChild is rowForChild for a pack, which has the results of many records. It returns a pack of
@@ -94,7 +102,7 @@ func (m *machine) countRow(key []byte, change int) {
 	case recordPrefix:
 		m.state.Rows += uint64(change)
 		if bytes.Compare(key[1:], m.state.LastKey) > 0 {
-			m.state.LastKey = bytes.Clone(key[1:])
+			m.state.LastKey = key[1:]
 		}
 	case patchPrefix:
 		m.state.Patches += uint64(change)

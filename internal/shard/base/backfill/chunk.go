@@ -77,7 +77,7 @@ type delivery struct {
 	failed bool
 	// metClients says that some destination has other work.
 	metClients bool
-	nextAt time.Duration // when its destinations want more
+	nextAt     time.Duration // when its destinations want more
 }
 
 type chunkPart struct {

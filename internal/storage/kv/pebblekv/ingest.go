@@ -12,6 +12,9 @@ const ingestSlack = 4 << 10
 // Ingest copies a table once, into buffers of the right size. A large one then becomes a run of the write buffer as it
 // lies there, and needs no sorting. So it is atomic with the rest of its commit, which a file for Pebble would not be.
 func (s *space) Ingest(table kv.Table) {
+	if len(table) == 0 {
+		return
+	}
 	var pairs, keyBytes, valueBytes int
 	for key, value := range table.All {
 		pairs, keyBytes, valueBytes = pairs+1, keyBytes+prefixBytes+len(key), valueBytes+len(value)

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -104,5 +105,28 @@ func TestEachShardReportsOnlyItsPartOfAFailedBuildsLists(t *testing.T) {
 			bytes += s.Shard(r.Shard).Report().SizeVT()
 		}
 		s.expect(bytes > 16<<10 && bytes < 66<<10, "the reports of %s have %d bytes", what, bytes)
+	}
+}
+
+func TestChunksGrowOnlyWhileNeitherSideHasClients(t *testing.T) {
+	for _, c := range []struct{ source, destination bool }{{true, true}, {true, false}, {false, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			const rows, usual = 100, 4
+			s := begin(t, func(s *scenario) { s.baseOptions.ChunkRows = usual })
+			for _, id := range s.neighbours("ann", rows) {
+				s.open(id, 1).succeeds()
+			}
+			orders, largest := s.startBuild(openOrders()), 0
+			s.home("ann").NoClients, orders.shard().NoClients = c.source, c.destination
+			s.Hold(func(step *shardtest.Step) bool {
+				if part := step.Request.GetChunk(); part != nil {
+					largest = max(largest, len(slices.Collect(part.Puts)))
+				}
+				return false
+			})
+			s.RunUntil(orders.covered)
+			s.expect(orders.shard().Stored('e') == rows, "the index has %d entries", orders.shard().Stored('e'))
+			s.expect(largest >= usual && (largest > usual) == (c.source && c.destination), "the largest chunk has %d entries", largest)
+		})
 	}
 }

@@ -47,7 +47,7 @@ type Config struct {
 	MemoryBytes int64
 	// Disk, unless nil, says how much room there is.
 	Disk Disk
-	// FillTableBytes, unless 0, is the size of a filler's tables.
+	// FillTableBytes, unless 0, is the size of a filler's tables before compression.
 	FillTableBytes int64
 	Log            *slog.Logger
 	// Fatal is told when the disk fails, is full or is corrupt. It may be called
@@ -86,7 +86,7 @@ type Engine struct {
 	lastScratch atomic.Uint64
 	// lastTable numbers the files in fillDir.
 	lastTable atomic.Uint64
-	// endingTables counts the fillers' tables that have all their bytes, and are yet to be ingested or removed.
+	// endingTables counts the fillers' tables that are being written, or are yet to be ingested.
 	endingTables sync.WaitGroup
 }
 

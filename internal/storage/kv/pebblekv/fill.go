@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -19,29 +19,39 @@ import (
 // Through the write buffers each byte would be written four or five times, and reads
 // of every other space would have to look through the files that pile up.
 //
-// The filler's caller only builds the tables' blocks. Another goroutine writes each table to its file, syncs that and
-// has it ingested, which together take about as long again. journal/storage/rebuild.md has the measurements.
+// The filler's caller only gathers each table's pairs. Other goroutines compress them, write and sync the file, and
+// have it ingested. journal/storage/sorted-tables.md has the measurements.
 
 const (
 	// fillDir holds the tables that are being written. Open empties it.
-	fillDir               = "filling"
-	defaultFillTableBytes = 32 << 20
-	// So many pieces of writeBytes may wait to be written to a table's file.
-	maxUnwrittenPieces = 16
+	fillDir = "filling"
+	// A filler's table has this part of the engine's memory, within bounds.
+	fillMemoryPart, minFillTableBytes, maxFillTableBytes = 64, 2 << 20, 32 << 20
+	// So many of a filler's tables are written at once. One goroutine is slower than a snapshot's sender.
+	fillWriters = 2
 )
 
 type filler struct {
 	engine *Engine
 	id     uint64
-	table  *sstable.Writer // nil between tables
-	// file is that of the table, and earlier that of the one before, which may not have been ingested yet.
-	file, earlier *tableFile
-	key           []byte
-	courtesy      courtesy
+	pairs  kv.Table
+	// writing has the tables that may not have been ingested yet, oldest first.
+	writing []*fillTable
+}
+
+// A fillTable belongs to its goroutine until done is closed.
+type fillTable struct {
+	pairs kv.Table
+	done  chan struct{}
+	err   error
 }
 
 // Fill begins to fill a space.
 func (e *Engine) Fill(id uint64) kv.Filler { return &filler{engine: e, id: id} }
+
+func (c Config) fillTableBytes() int {
+	return int(cmp.Or(c.FillTableBytes, min(max(c.memory()/fillMemoryPart, minFillTableBytes), maxFillTableBytes)))
+}
 
 // createTable makes the file of a table for Pebble to ingest. It is durable once it is finished.
 func (e *Engine) createTable(files vfs.FS) (_ objstorage.Writable, path string, err error) {
@@ -63,102 +73,76 @@ func addTo(table *sstable.Writer, key, value []byte) error {
 }
 
 func (f *filler) Add(key, value []byte) {
-	e := f.engine
-	if f.table == nil {
-		f.file = e.newTableFile()
-		f.table = sstable.NewWriter(f.file, e.tables)
-	}
-	f.courtesy.after(key, value)
-	f.key = storedKey(f.key[:0], f.id, key)
-	e.must(addTo(f.table, f.key, value))
-	if f.table.Raw().EstimatedSize() >= uint64(cmp.Or(e.cfg.FillTableBytes, defaultFillTableBytes)) {
-		f.endTable(true)
+	if f.pairs = f.pairs.With(key, value); len(f.pairs) >= f.engine.cfg.fillTableBytes() {
+		f.endTable()
 	}
 }
 
-// endTable first waits for the table before, so that Pebble gets them in order.
-func (f *filler) endTable(keep bool) {
+func (f *filler) endTable() {
 	e := f.engine
-	f.awaitEarlier()
-	if f.table == nil {
+	if len(f.pairs) == 0 {
 		return
 	}
-	if keep && len(e.buffers.of(f.id).runs()) > 0 {
+	if len(e.buffers.of(f.id).runs()) > 0 {
 		e.Flush() // A salvage drops a space before it fills it again.
 	}
-	f.file.keep = keep
-	e.must(f.table.Close())
-	f.table, f.file, f.earlier = nil, nil, f.file
+	t := &fillTable{pairs: f.pairs, done: make(chan struct{})}
+	if f.pairs = nil; len(f.writing) == fillWriters {
+		f.pairs = f.awaitOldest()[:0]
+	}
+	var earlier *fillTable
+	if len(f.writing) > 0 {
+		earlier = f.writing[len(f.writing)-1]
+	}
+	f.writing = append(f.writing, t)
+	e.endingTables.Go(func() {
+		defer close(t.done)
+		path, err := e.writeTable(f.id, t.pairs)
+		if earlier != nil { // Pebble must get them in order, and none after one that has failed.
+			<-earlier.done
+			err = cmp.Or(earlier.err, err)
+		}
+		if t.err = err; err == nil {
+			t.err = e.db.Ingest(context.Background(), []string{path})
+		}
+	})
 }
 
-func (f *filler) awaitEarlier() {
-	if f.earlier != nil {
-		f.earlier.writer.Wait()
-		f.engine.must(f.earlier.err)
-		f.earlier = nil
-	}
+// awaitOldest returns that table's memory.
+func (f *filler) awaitOldest() kv.Table {
+	t := f.writing[0]
+	<-t.done
+	f.writing = slices.Delete(f.writing, 0, 1)
+	f.engine.must(t.err)
+	return t.pairs
 }
 
 func (f *filler) Flush() {
-	f.endTable(true)
-	f.awaitEarlier()
+	f.endTable()
+	f.Close()
 }
 
 func (f *filler) Close() {
-	f.endTable(false)
-	f.awaitEarlier()
-}
-
-// A tableFile passes a table's bytes to a goroutine of its own, which ends with the table. Each piece then belongs to that.
-type tableFile struct {
-	engine *Engine
-	piece  []byte
-	pieces chan []byte
-	// keep says that the table is to be ingested, and not removed. It is set before the table ends.
-	keep   bool
-	writer sync.WaitGroup
-	err    error // once the writer has ended
-}
-
-func (e *Engine) newTableFile() *tableFile {
-	file, path, err := e.createTable(e.cfg.FS)
-	e.must(err)
-	t := &tableFile{engine: e, pieces: make(chan []byte, maxUnwrittenPieces)}
-	t.writer.Go(func() {
-		for piece := range t.pieces {
-			if t.err == nil {
-				t.err = file.Write(piece)
-			}
-		}
-		defer e.endingTables.Done()
-		switch t.err = errors.Join(t.err, file.Finish()); {
-		case t.err != nil:
-		case t.keep:
-			t.err = e.db.Ingest(context.Background(), []string{path})
-		default:
-			t.err = e.cfg.FS.Remove(path)
-		}
-	})
-	return t
-}
-
-func (t *tableFile) Write(p []byte) error {
-	if len(t.piece)+len(p) > cap(t.piece) {
-		t.pieces <- t.piece
-		t.piece = make([]byte, 0, max(writeBytes, len(p)))
+	for f.pairs = nil; len(f.writing) > 0; {
+		f.awaitOldest()
 	}
-	t.piece = append(t.piece, p...)
-	return nil
 }
 
-func (t *tableFile) Finish() error {
-	t.engine.endingTables.Add(1)
-	t.pieces <- t.piece
-	close(t.pieces)
-	return nil
-}
-
-func (t *tableFile) Abort() {
-	t.keep = false
-	_ = t.Finish() // It never fails.
+// writeTable makes a durable file of a space's pairs.
+func (e *Engine) writeTable(space uint64, pairs kv.Table) (path string, _ error) {
+	file, path, err := e.createTable(e.cfg.FS)
+	if err != nil {
+		return "", err
+	}
+	table := sstable.NewWriter(file, e.tables)
+	var c courtesy
+	var stored []byte
+	for key, value := range pairs.All {
+		c.after(key, value)
+		stored = storedKey(stored[:0], space, key)
+		if err = addTo(table, stored, value); err != nil {
+			break
+		}
+	}
+	return path, errors.Join(err, table.Close())
 }

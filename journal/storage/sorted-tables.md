@@ -28,3 +28,20 @@ shard for its latest version before each batch, and the batch replaces only reco
 
 The command's one parser of JSON, which read a file twice, then set the pace: 92,000 rows a second on those CPUs. Lines that are
 each one object are now checked side by side, which made 166,000.
+
+## Builds, splits and copies
+
+Figures here are single runs with 3 million rows, on four CPUs that three nodes shared with other work.
+
+| | Before | After |
+|---|--:|--:|
+| A restore without indexes: µs of the nodes' CPU, and bytes written, for a row | 11.6; 2,260 | 5.3 to 7.6; 1,500 |
+| An idle build of every row, and of half of them: µs a row | 6.2; 4.5 | 5.0; 3.2 |
+| An idle split of 24 shards into 48: µs a row, and seconds | 14.1; 15.5 | 10.9; 12.6 |
+| `BenchmarkCopy`: filling, against reading in the same run, MB/s | 362; 486 | 708, 686; 652, 674 |
+
+- **A build's chunks** were already sorted and packed once, at their source. Applying them was a sixth of a build, and must go entry by entry wherever a change may have
+  overtaken one, so we left that. But parts had at most 512 entries, for the clients' sake, and with 68 index shards only 120. Each paid for a call and a round of the log.
+  Chunks now double up to eightfold while neither the source's lane nor any destination's has clients, and while they are quick and memory is ample.
+- **A split's children** get records as a table. Results and undo records still come as rows, since their keys change on the way.
+- **A snapshot's blocks** were such tables already, and now share the code. Two goroutines compress them, so the sender's one thread is the limit.

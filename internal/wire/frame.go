@@ -9,19 +9,29 @@ import (
 )
 
 const (
-	envelopesField = 1 // of a Frame
-	raftField      = 4 // of an Envelope
+	envelopesField                                  = 1          // of a Frame
+	raftField, roundField, requestField, replyField = 4, 5, 6, 7 // of an Envelope
+	feedField, intentField                          = 9, 10      // of a Request
+	resolvedField, attemptField                     = 4, 3       // of a Feed, and of an Intent
 	// A FrameReader keeps the memory for so many envelopes, and for so many entries in each.
 	keptEnvelopes, keptEntries = 1024, 4
 )
 
-// FrameReader decodes one frame after another, as Frame.UnmarshalVTUnsafe would. Most envelopes hold a Raft message,
-// and for those it uses the same memory again: such an envelope, its message and that message's entries
-// are valid only until Reset. Any other envelope may be kept, and so may all bytes, which point into the frame.
+// FrameReader decodes one frame after another, as Frame.UnmarshalVTUnsafe would. Most envelopes hold a Raft message or
+// a ReadIndex that belongs to no call. For those it uses the same memory again: such an envelope, its message and that
+// message's entries are valid only until Reset. Any other envelope may be kept, and so may all bytes, which point into the frame.
 type FrameReader struct {
 	Frame
-	rafts []*raftEnvelope
-	used  int // of the rafts
+	rafts      []*raftEnvelope
+	used       int // of the rafts
+	rounds     []*roundEnvelope
+	usedRounds int
+}
+
+type roundEnvelope struct {
+	envelope Envelope
+	body     Envelope_ReadIndex
+	message  ReadIndex
 }
 
 type raftEnvelope struct {
@@ -64,16 +74,46 @@ func (r *FrameReader) readEnvelope(data []byte) error {
 		return nil
 	}
 	var e *Envelope
-	switch number, body := firstOf(data, raftField, requestField); number {
+	switch number, body := firstOf(data, raftField, replyField); number {
 	case raftField:
 		r.used, e = r.used+1, spare.assemble()
+	case roundField:
+		return r.readRound(data)
 	case requestField:
 		e = blankRequest(body)
+	case replyField:
+		e = NewAnswer(&Reply{})
 	default:
 		e = &Envelope{}
 	}
 	r.Envelopes = append(r.Envelopes, e)
 	return e.UnmarshalVTUnsafe(data)
+}
+
+func (r *FrameReader) readRound(data []byte) error {
+	if r.usedRounds == len(r.rounds) {
+		r.rounds = append(r.rounds, &roundEnvelope{})
+	}
+	spare := r.rounds[r.usedRounds]
+	r.usedRounds++
+	e := &spare.envelope
+	e.Body, spare.body.ReadIndex = &spare.body, &spare.message
+	err := e.UnmarshalVTUnsafe(data)
+	if e.Call != 0 { // The caller collects its answers.
+		e = e.CloneVT()
+	}
+	r.Envelopes = append(r.Envelopes, e)
+	return err
+}
+
+// NewAnswer returns the envelope of a reply. Its parts are allocated together.
+func NewAnswer(reply *Reply) *Envelope {
+	all := &struct {
+		envelope Envelope
+		body     Envelope_Reply
+	}{body: Envelope_Reply{Reply: reply}}
+	all.envelope.Body = &all.body
+	return &all.envelope
 }
 
 func (e *raftEnvelope) assemble() *Envelope {
@@ -149,11 +189,14 @@ func (r *FrameReader) Reset() {
 	for _, e := range r.rafts[:r.used] {
 		*e = raftEnvelope{}
 	}
+	for _, e := range r.rounds[:r.usedRounds] {
+		*e = roundEnvelope{}
+	}
 	envelopes := r.Envelopes
 	if clear(envelopes); cap(envelopes) > keptEnvelopes {
-		envelopes, r.rafts = nil, nil
+		envelopes, r.rafts, r.rounds = nil, nil, nil
 	}
-	r.Frame, r.used = Frame{Envelopes: envelopes[:0]}, 0
+	r.Frame, r.used, r.usedRounds = Frame{Envelopes: envelopes[:0]}, 0, 0
 }
 
 // nextField returns the first field of a message, with its value if that has a length. A negative size is an error.
@@ -173,14 +216,14 @@ func nextField(message []byte) (number protowire.Number, value []byte, size int)
 	return number, value, tag + size
 }
 
-// firstOf finds the first of two fields that a message has. The number is 0 if it has neither.
-func firstOf(message []byte, a, b protowire.Number) (number protowire.Number, value []byte) {
+// firstOf finds a message's first field with a number from one to another. The number is 0 if it has none.
+func firstOf(message []byte, from, to protowire.Number) (number protowire.Number, value []byte) {
 	for len(message) > 0 {
 		number, value, size := nextField(message)
 		if size < 0 {
 			break
 		}
-		if number == a || number == b {
+		if from <= number && number <= to {
 			return number, value
 		}
 		message = message[size:]
@@ -188,7 +231,10 @@ func firstOf(message []byte, a, b protowire.Number) (number protowire.Number, va
 	return 0, nil
 }
 
-const requestField, feedField, intentField protowire.Number = 6, 9, 10
+func has(message []byte, field protowire.Number) bool {
+	number, _ := firstOf(message, field, field)
+	return number != 0
+}
 
 // requestEnvelope has the parts of a request's envelope, so that they take one allocation.
 type requestEnvelope struct {
@@ -204,23 +250,31 @@ func (e *requestEnvelope) with(op isRequest_Op) *Envelope {
 
 // blankRequest also makes room for the parts of a push or an intent, of which every write to an index sends some.
 func blankRequest(request []byte) *Envelope {
-	switch number, _ := firstOf(request, feedField, intentField); number {
+	switch number, op := firstOf(request, feedField, intentField); number {
 	case feedField:
 		e := &struct {
 			requestEnvelope
 			op        Request_Feed
 			feed      Feed
 			mutations [2]*Mutation
+			resolved  Attempt
 		}{}
 		e.op.Feed, e.feed.Mutations = &e.feed, e.mutations[:0]
+		if has(op, resolvedField) {
+			e.feed.Resolved = &e.resolved
+		}
 		return e.with(&e.op)
 	case intentField:
 		e := &struct {
 			requestEnvelope
-			op     Request_Intent
-			intent Intent
+			op      Request_Intent
+			intent  Intent
+			attempt Attempt
 		}{}
 		e.op.Intent = &e.intent
+		if has(op, attemptField) {
+			e.intent.Attempt = &e.attempt
+		}
 		return e.with(&e.op)
 	}
 	return new(requestEnvelope).with(nil)

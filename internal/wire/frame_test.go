@@ -19,11 +19,40 @@ func usualFrame() []byte {
 	return Encode(frame)
 }
 
+func roundsAndRequests() []*Envelope {
+	request := func(op isRequest_Op) *Envelope { return &Envelope{Body: &Envelope_Request{Request: &Request{Op: op}}} }
+	return []*Envelope{
+		{ToShard: 7, Body: &Envelope_ReadIndex{ReadIndex: &ReadIndex{Round: 3, Ack: true}}},
+		{Call: 2, Body: &Envelope_ReadIndex{ReadIndex: &ReadIndex{Current: 4}}},
+		request(&Request_Feed{Feed: &Feed{Through: 5}}),
+		request(&Request_Feed{Feed: &Feed{Through: 5, Resolved: &Attempt{Term: 2}}}),
+		request(&Request_Intent{Intent: &Intent{Mark: true}}),
+		request(&Request_Intent{Intent: &Intent{Attempt: &Attempt{Sequence: 2}}}),
+	}
+}
+
+func TestARoundCostsNoAllocationAndACallersAnswerOutlastsItsFrame(t *testing.T) {
+	var r FrameReader
+	round, answer := roundsAndRequests()[0], roundsAndRequests()[1]
+	data := Encode(&Frame{Envelopes: []*Envelope{round}})
+	if allocations := testing.AllocsPerRun(10, func() { _ = r.Read(data); r.Reset() }); allocations > 0 {
+		t.Errorf("a round takes %v allocations", allocations)
+	}
+	if err := r.Read(Encode(&Frame{Envelopes: []*Envelope{answer}})); err != nil {
+		t.Fatal(err)
+	}
+	kept := r.Envelopes[0]
+	if r.Reset(); !proto.Equal(kept, answer) {
+		t.Errorf("the answer has become %v", kept)
+	}
+}
+
 func FuzzFrameReader(f *testing.F) {
 	f.Add(usualFrame())
 	f.Add(append(usualFrame(), Encode(&Frame{Version: 10})...))
 	f.Add(usualFrame()[:100])
 	f.Add([]byte{1<<3 | 2, 0})
+	f.Add(Encode(&Frame{Envelopes: roundsAndRequests()}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var r FrameReader
 		if err := r.Read(usualFrame()); err != nil {

@@ -4,19 +4,26 @@ import "github.com/ledgerline/ledgerline/api"
 
 // FromNative returns what a client asks of a shard. For a ping, that is nothing.
 func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
-	req := &Request{CatalogVersion: native.CatalogVersion, TimeoutMs: native.TimeoutMs, NextHop: native.NextHop}
+	all := &struct { // The usual operations are allocated with the request.
+		request Request
+		write   Request_Write
+		get     Request_Get
+		query   Request_Query
+	}{write: Request_Write{native.Write}, get: Request_Get{native.Get}, query: Request_Query{native.Query}}
+	req := &all.request
+	req.CatalogVersion, req.TimeoutMs, req.NextHop = native.CatalogVersion, native.TimeoutMs, native.NextHop
 	ops := 0
 	if native.Write != nil {
-		req.Op, ops = &Request_Write{Write: native.Write}, ops+1
+		req.Op, ops = &all.write, ops+1
 	}
 	if native.Get != nil {
-		req.Op, ops = &Request_Get{Get: native.Get}, ops+1
+		req.Op, ops = &all.get, ops+1
 	}
 	if native.Scan != nil {
 		req.Op, ops = &Request_Scan{Scan: native.Scan}, ops+1
 	}
 	if native.Query != nil {
-		req.Op, ops = &Request_Query{Query: native.Query}, ops+1
+		req.Op, ops = &all.query, ops+1
 	}
 	if native.Changes != nil {
 		req.Op, ops = &Request_Changes{Changes: native.Changes}, ops+1

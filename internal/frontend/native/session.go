@@ -51,6 +51,8 @@ type session struct {
 	uncharged atomic.Int64
 	// arrival is charged with such a message instead, if that has to wait. It is the reader's.
 	arrival arrival
+	// decoded is the request that the reader is submitting. Only its operation may be kept.
+	decoded api.NativeRequest
 	// queued counts the bytes that have gone into the outbox, and is under its lock.
 	queued int
 	// waitUntil, unless nil, is when the session may be read again.
@@ -167,7 +169,8 @@ func (s *session) receive(message []byte) error {
 		s.turnAway(idOf(message), len(message), refusal)
 		return nil
 	}
-	native := &api.NativeRequest{}
+	native := &s.decoded
+	defer func() { *native = api.NativeRequest{} }()
 	if err := native.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
@@ -17,8 +18,19 @@ type Digest [16]byte
 
 // DigestOf returns the digest of a checked write.
 func DigestOf(w *api.WriteRequest) Digest {
-	return spelling(make([]byte, 0, 512)).number(0).write(w).digest()
+	scratch := spareSpellings.Get().(*spelling)
+	defer spareSpellings.Put(scratch)
+	s := (*scratch)[:0].number(0).write(w)
+	if cap(s) <= maxSpareSpelling {
+		*scratch = s
+	}
+	return s.digest()
 }
+
+// A spelling cannot stay on the stack, since its methods call each other. So its memory is used again, unless it is large.
+var spareSpellings = sync.Pool{New: func() any { return new(spelling) }}
+
+const maxSpareSpelling = 16 << 10
 
 // TransactionDigest returns that of a checked transaction, which differs from that of any single write.
 func TransactionDigest(req *api.TransactRequest) Digest {

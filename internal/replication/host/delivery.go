@@ -14,7 +14,7 @@ import (
 const keptDeliveries = 16
 
 // delivery is one frame on its way to the lanes. It is used again once the last lane has taken
-// its part, and so are its envelopes of Raft (see wire.FrameReader). No lane may keep those.
+// its part, and so are its envelopes of Raft and of rounds (see wire.FrameReader). No lane may keep those.
 type delivery struct {
 	wire.FrameReader
 	host *Host

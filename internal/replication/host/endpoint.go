@@ -239,11 +239,27 @@ func (p *endpoint) meter(to api.NodeID, answer *wire.Envelope, account uint64) {
 
 func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 	var req *shard.Request
-	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: from, Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
-		if e.Call == 0 {
-			return
-		}
-		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
+	if e.Call == 0 {
+		req = p.newRequest(from, e, func(*wire.Reply) {})
+	} else {
+		req = p.newCall(from, e)
+	}
+	if req.Account == 0 || req.Reserve(p.lane.Rand(), e.SizeVT()) {
+		p.serve(e.ToShard, req)
+	}
+}
+
+func (p *endpoint) newRequest(from api.NodeID, e *wire.Envelope, respond func(*wire.Reply)) *shard.Request {
+	req := shard.NewRequest(e.GetRequest(), shard.Address{Node: from, Shard: e.FromShard}, p.host.deadline(e.GetRequest()), respond)
+	req.Call, req.CallerChecks, req.Memory, req.Causes = e.Call, e.CallerChecks, p.host.cfg.Memory, p.lane.Causes()
+	return req
+}
+
+// newCall is for a request that awaits an answer. Most get none, and are spared what this allocates.
+func (p *endpoint) newCall(from api.NodeID, e *wire.Envelope) (req *shard.Request) {
+	return p.newRequest(from, e, func(reply *wire.Reply) {
+		answer := wire.NewAnswer(reply)
+		answer.ToShard, answer.FromShard, answer.Call = e.FromShard, e.ToShard, e.Call
 		answer.Urgent = req.Priority() == wire.Urgent
 		answer.Leadership = req.Leadership // A refusal may rest on an outdated state too.
 		if req.ForClient() {
@@ -251,8 +267,4 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		}
 		p.Send(from, answer)
 	})
-	req.Call, req.CallerChecks, req.Memory, req.Causes = e.Call, e.CallerChecks, p.host.cfg.Memory, p.lane.Causes()
-	if req.Account == 0 || req.Reserve(p.lane.Rand(), e.SizeVT()) {
-		p.serve(e.ToShard, req)
-	}
 }

@@ -48,39 +48,18 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		return
 	}
 	now := h.cfg.Clock.Now()
-	r := shard.NewRequest(req, shard.Address{}, now+timeoutOf(req), w.countOpen(req, respond))
+	s := w.newSubmission(id, req, respond)
+	r := shard.NewRequest(req, shard.Address{}, now+timeoutOf(req), s.onReply)
 	r.Timeline.Arrive(now)
 	r.Cancelled, r.Memory, r.Causes = cancelled, h.cfg.Memory, w.lane.Causes()
-	serve := func() {
-		w.lane.Foreground(req.Account)
-		if req.NextHop != 0 {
-			w.caller.Forward(r, id, req, r.Deadline-w.lane.Now(), r.Reply)
-		} else {
-			w.serveInTime(id, r)
-		}
-	}
-	w.post(req.Priority() == wire.Urgent, serve)
+	s.request = r
+	w.post(req.Priority() == wire.Urgent, s.onTurn)
 }
 
 func (h *Host) tryElsewhere() *api.Error {
 	refusal := api.Errorf(api.Error_NOT_LEADER, "the disk of node %d does not answer", h.cfg.Node)
 	refusal.Avoid = true
 	return refusal
-}
-
-// countOpen counts an admitted request as open until it is answered through the function that is returned.
-// A bulk request is not counted, since it may wait for long without loading the lane.
-func (w *worker) countOpen(req *wire.Request, respond func(*wire.Reply)) func(*wire.Reply) {
-	if req.Bulk() {
-		w.admission.Done()
-		return respond
-	}
-	w.accounts.AddOpen(req.Account, 1)
-	return func(reply *wire.Reply) {
-		w.accounts.AddOpen(req.Account, -1)
-		w.admission.Done()
-		respond(reply)
-	}
 }
 
 // hangs reports whether a lane is waiting for a stuck disk, and so cannot even send its callers elsewhere.

@@ -17,7 +17,7 @@ import (
 // that fails in between loses nothing: its successor fetches again from the logged checkpoint, and
 // until it has done so it has no lease and knows no lag.
 //
-// In a unique index a lookup sees only what is logged, since that is what its claims are judged by.
+// In a unique index a lookup sees only what is logged, since that is what its claims are granted by.
 // But a change that only replaces the record which an entry carries bears on no claim, and a lookup may use it at once.
 
 // Successor returns what a change that is not yet logged makes of a marked entry, if that is known to be the record now.
@@ -44,6 +44,18 @@ func (in *Ingester) Successor(e state.Entry) (_ state.Entry, known bool) {
 		}
 	}
 	return e, false
+}
+
+// HasEntry reports whether a holder of a unique value has an entry, once the admitted changes are counted.
+func (in *Ingester) HasEntry(h state.Holder) bool {
+	for _, b := range slices.Backward(in.queue.batches[:in.queue.admitted]) {
+		for _, change := range slices.Backward(b.feed.Mutations) {
+			if change.ChangesEntry() && bytes.Equal(change.Key, h.Key) {
+				return change.Op == wire.Mutation_PUT
+			}
+		}
+	}
+	return !h.Claim
 }
 
 // Scan visits the visible entries in [lo, hi), which is what is left of a query's range.

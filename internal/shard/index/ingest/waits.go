@@ -17,9 +17,11 @@ import (
 
 // wait is one caller's wait for any number of sources.
 type wait struct {
-	req     *shard.Request // nil if the caller waits for as long as it takes
-	sources int            // how many it still waits for
-	done    func()
+	req *shard.Request // nil if the caller waits for as long as it takes
+	// admitted says that a catch-up ends once the changes are admitted, which in a unique index is before they are visible.
+	admitted bool
+	sources  int // how many it still waits for
+	done     func()
 }
 
 func (w *wait) abandoned() bool { return w.req != nil && w.req.Answered() }
@@ -154,7 +156,15 @@ func (in *Ingester) awaitLSN(s *source, lsn api.LSN, w *wait) {
 // CatchUp calls done once the visible entries reflect all that some holders' shards have committed by now.
 // If there is a request, the wait ends when that is answered.
 func (in *Ingester) CatchUp(req *shard.Request, holders []state.Holder, done func()) {
-	w := &wait{req: req, sources: len(holders), done: done}
+	in.catchUp(holders, &wait{req: req, sources: len(holders), done: done})
+}
+
+// CatchUpUnlogged is CatchUp for a caller that goes by HasEntry, and so need not wait for this shard's log.
+func (in *Ingester) CatchUpUnlogged(req *shard.Request, holders []state.Holder, done func()) {
+	in.catchUp(holders, &wait{req: req, sources: len(holders), admitted: true, done: done})
+}
+
+func (in *Ingester) catchUp(holders []state.Holder, w *wait) {
 	for _, h := range holders {
 		in.awaitPresent(in.sources[in.state.SourceOf(h.RecordKey())], w)
 	}
@@ -233,6 +243,29 @@ func (in *Ingester) advance(s *source, lsn api.LSN, fetched *fetchTime) {
 	if len(s.catchUps) > 0 {
 		in.term.After(time.Microsecond, func() { in.fetchIfNeeded(s) })
 	}
+}
+
+// endUnloggedCatchUps is told that the answer to a fetch has been admitted.
+func (in *Ingester) endUnloggedCatchUps(s *source, fetched *fetchTime) {
+	var ended []*wait
+	s.catchUps = slices.DeleteFunc(s.catchUps, func(c catchUp) bool {
+		ends := c.admitted && c.since < fetched.sent.Monotonic
+		if ends {
+			ended = append(ended, c.wait)
+		}
+		return ends
+	})
+	for _, w := range ended {
+		w.arrive()
+	}
+}
+
+// mayFetchForCatchUps leaves a source alone while changes of it are queued, since those may bring the answer.
+// But a wait that they would have ended on admission needs another fetch, unless that would add to a backlog.
+func (in *Ingester) mayFetchForCatchUps(s *source) bool {
+	now, q := in.term.Now(), &in.queue
+	mayOvertake := s.inStep && q.admitted == len(q.batches) && q.hasRoom()
+	return slices.ContainsFunc(s.catchUps, func(c catchUp) bool { return c.since < now && (s.queued == 0 || c.admitted && mayOvertake) })
 }
 
 // refuteWaits fails the waits for LSNs beyond the source's last, which its leader gave after a barrier, in answer

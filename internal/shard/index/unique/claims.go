@@ -32,7 +32,11 @@ const greaterPauses, lesserPauses = 4, 100
 type Ingest interface {
 	// CatchUp calls done once the entries reflect all that some holders' shards have committed by now.
 	CatchUp(req *shard.Request, holders []state.Holder, done func())
-	// CatchUpWithAll does the same for every source.
+	// CatchUpUnlogged does so once HasEntry reflects that.
+	CatchUpUnlogged(req *shard.Request, holders []state.Holder, done func())
+	// HasEntry reports whether a holder has an entry, counting the changes that have yet to be logged here.
+	HasEntry(h state.Holder) bool
+	// CatchUpWithAll is CatchUp for every source.
 	CatchUpWithAll(done func())
 	// CatchUpWith does it for one. Done is never called if that is no longer a source.
 	CatchUpWith(source api.ShardID, done func())
@@ -86,7 +90,7 @@ func (c *Claims) place(req *shard.Request, claim *wire.Intent, pausesLeft int) {
 	case len(c.state.Rivals(claim)) > 0:
 		// A rival may have let the value go, or may never have committed, and only its shard knows.
 		rivals := c.state.Rivals(claim)
-		c.ingest.CatchUp(req, rivals, func() { c.judge(req, claim, rivals) })
+		c.ingest.CatchUpUnlogged(req, rivals, func() { c.judge(req, claim, rivals) })
 	default:
 		c.propose(req, claim)
 	}
@@ -145,13 +149,15 @@ func (c *Claims) vacant(value []byte) bool {
 
 // judge may be called at any time after the shard has caught up with the sources of some
 // holders. From then on, an entry of theirs shows an owner at some instant of the claim's call.
+// A change is a fact as soon as it arrives, so a refusal waits for no commit here. model/refusals.pml checks that.
 func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.Holder) {
 	if req.Answered() {
 		return
 	}
 	rivals := c.state.Rivals(claim)
 	for _, h := range rivals {
-		if !h.Claim && slices.ContainsFunc(caughtUp, func(b state.Holder) bool { return bytes.Equal(b.Key, h.Key) }) {
+		known := slices.ContainsFunc(caughtUp, func(b state.Holder) bool { return bytes.Equal(b.Key, h.Key) })
+		if known && !bytes.Equal(h.Key, claim.Giver) && c.ingest.HasEntry(h) {
 			name := c.state.Index.Name
 			req.Fail(shard.Duplicate(c.env.View(), name, "another record has this value of unique index %q", name))
 			return
@@ -162,7 +168,7 @@ func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.
 		return
 	}
 
-	// The rival's own claim is undecided. Look again when the value changes, or start anew after a pause.
+	// The rival's own claim is undecided, or its release is not logged yet. Look again when the value changes, or start anew after a pause.
 	value := string(valueOf(claim))
 	w := &waiter{wake: func() { c.judge(req, claim, caughtUp) }}
 	c.waiting[value] = append(c.waiting[value], w)
@@ -197,7 +203,7 @@ func (c *Claims) stopWaiting(value string, w *waiter) {
 	}
 }
 
-// Wake lets the waiting claims see at once what some applied mutations have made of their values.
+// Wake lets the waiting claims see at once what some admitted or applied mutations have made of their values.
 func (c *Claims) Wake(mutations []*wire.Mutation) {
 	if len(c.waiting) == 0 {
 		return

@@ -15,8 +15,6 @@ import (
 // The first adds the learner, the second promotes it, and the fourth removes the old replica. The third and fifth are seals.
 func (w *world) atStepOfMove(id api.ShardID, from *machine, n int, act func(to *machine)) {
 	to, steps := w.newMachine(), 0
-	to.boot()
-	w.await("the newcomer to join", func() bool { return to.process != nil })
 	w.onChange = func(shard api.ShardID, _ *machine, _ *wire.GroupChange) {
 		if shard == id {
 			if steps++; steps == n {
@@ -24,6 +22,8 @@ func (w *world) atStepOfMove(id api.ShardID, from *machine, n int, act func(to *
 			}
 		}
 	}
+	to.boot() // The catalog may begin a move as soon as the newcomer has joined, so the steps are counted from before that.
+	w.await("the newcomer to join", func() bool { return to.process != nil })
 	w.drain(from, time.Hour)
 	w.await("the step", func() bool { return steps >= n })
 	w.sleep(time.Millisecond)

@@ -91,6 +91,8 @@ type moment struct {
 	tables model
 	// lost says that the cluster was rolled back before the next cut, and newcomer that it made a table before that.
 	lost, newcomer bool
+	// nearPowerCut says that no two cuts lie between it and one, so that the backup may doubt it.
+	nearPowerCut bool
 }
 
 // story makes random changes to a cluster and to its model, and remembers the moment after each.
@@ -104,6 +106,8 @@ type story struct {
 	// uncut is the first of the moments that no cut has followed yet.
 	uncut  int
 	writes int
+	// cutsInDoubt is how many more cuts may end a time that is in doubt.
+	cutsInDoubt int
 	// other is the cluster that is restored into.
 	other rig
 }
@@ -148,7 +152,7 @@ func (s *story) play(steps ...func()) {
 func (s *story) remember() {
 	const margin = 20 * time.Millisecond // The cluster's time may differ a little from this machine's.
 	time.Sleep(margin)
-	s.moments = append(s.moments, moment{at: time.Now(), tables: s.tables.clone()})
+	s.moments = append(s.moments, moment{at: time.Now(), tables: s.tables.clone(), nearPowerCut: s.cutsInDoubt > 0})
 	time.Sleep(margin)
 }
 
@@ -235,6 +239,7 @@ func (s *story) passingTable() {
 // rolledBack loses some changes that the backup has, and some that it has yet to read.
 func (s *story) rolledBack() {
 	putBack, earlier := s.copyDisks(), s.tables.clone()
+	s.notePowerCut()
 	s.play(s.toggleIndex, s.toggleExpiry, s.cut)
 	putBack()
 	s.tables = earlier
@@ -244,6 +249,14 @@ func (s *story) rolledBack() {
 	for i := s.uncut; i < len(s.moments); i++ {
 		s.moments[i].lost = true
 	}
+	s.notePowerCut()
+}
+
+func (s *story) notePowerCut() {
+	for i := s.uncut; i < len(s.moments); i++ {
+		s.moments[i].nearPowerCut = true
+	}
+	s.cutsInDoubt = 2
 }
 
 // throughFaults has a command fail at its first use of the store, then at its second, and so on until it succeeds.
@@ -268,7 +281,7 @@ func (s *story) cut() {
 	for _, t := range s.tables {
 		t.copied = true
 	}
-	s.uncut = len(s.moments)
+	s.uncut, s.cutsInDoubt = len(s.moments), s.cutsInDoubt-1
 }
 
 func (s *story) prune() {
@@ -281,7 +294,7 @@ func (s *story) prune() {
 
 func (s *story) checkRestore(m moment) {
 	s.place.left.Store(1 + s.random.Int64N(8))
-	options := backup.RestoreOptions{At: m.at, Shards: 1, ResumeExpiry: true}
+	options := backup.RestoreOptions{At: m.at, Shards: 1, ResumeExpiry: true, AcceptLostWrites: m.nearPowerCut}
 	err := s.other.restore(s.place, options)
 	if errors.Is(err, errFaulty) {
 		err = s.other.restore(s.place, options)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -171,7 +172,7 @@ func (t *term) releaseBarriers() {
 			}
 			passed = first.round
 		}
-		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
+		fifo.Pop(&c.waiting)
 		invariant.Check(t.r.applied.Term == t.number || t.standstill != nil, "a leader reads only once it has applied every earlier term, or knows what those leave undecided")
 		first.done()
 	}

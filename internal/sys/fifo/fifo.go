@@ -8,6 +8,10 @@ package fifo
 // collector to mark.
 func Pop[T any](queue *[]T) (first T) {
 	first, (*queue)[0] = (*queue)[0], first
-	*queue = (*queue)[1:]
+	if len(*queue) == 1 { // Most queues seldom hold more than one, and would otherwise need a new array for each.
+		*queue = (*queue)[:0]
+	} else {
+		*queue = (*queue)[1:]
+	}
 	return first
 }

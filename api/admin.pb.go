@@ -2648,7 +2648,9 @@ type Damage struct {
 	// How many finds it has logged since it started.
 	Found uint64 `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	// How many of its replicas have yet to get back what they lost.
-	Replicas      uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The shards whose replicas it keeps closed, since each has crashed it twice at one entry.
+	Crashing      []ShardID `protobuf:"varint,410,rep,packed,name=crashing,proto3" json:"crashing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,6 +2697,13 @@ func (x *Damage) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *Damage) GetCrashing() []ShardID {
+	if x != nil {
+		return x.Crashing
+	}
+	return nil
 }
 
 // Traffic is what clients have asked of a node's shards in the last second or so.
@@ -3333,10 +3342,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +
 	"\x06rivals\x18\x03 \x03(\tR\x06rivals\x12\x16\n" +
-	"\x06copied\x18i \x01(\bR\x06copied\":\n" +
+	"\x06copied\x18i \x01(\bR\x06copied\"d\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\x12(\n" +
+	"\bcrashing\x18\x9a\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\bcrashing\"\x97\x01\n" +
 	"\aTraffic\x12,\n" +
 	"\x05reads\x18\x01 \x03(\v2\x16.ledgerline.v1.LatencyR\x05reads\x12.\n" +
 	"\x06writes\x18\x02 \x03(\v2\x16.ledgerline.v1.LatencyR\x06writes\x12.\n" +

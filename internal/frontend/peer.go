@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -55,6 +56,24 @@ func (p peer) Admit(ctx context.Context, req *wire.Join) (*wire.CatalogReply, er
 	reply, err := p.askCatalog(ctx, catalogTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: req}})
 	end(err)
 	return reply, err
+}
+
+// Dispensable asks at least what the catalog will before it admits another store in the asker's place.
+func (p peer) Dispensable(ctx context.Context, asker *wire.Identity) (*emptypb.Empty, error) {
+	status, err := p.catalogStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.Cluster != asker.Cluster {
+		return nil, api.Errorf(api.Error_INVALID, "this node is of another cluster")
+	}
+	for _, s := range status.Shards {
+		held := slices.ContainsFunc(s.Shard.Members, func(m *api.Member) bool { return m.Node == asker.Node.GetId() })
+		if s.Leader == 0 || held && int(s.HealthyReplicas) < s.Shard.WantedReplicas()-1 {
+			return nil, api.Errorf(api.Error_UNAVAILABLE, "shard %d may need this store", s.Shard.Id)
+		}
+	}
+	return &emptypb.Empty{}, nil
 }
 
 // NoteFailedDisk says that the node cannot start, since its disk fails. Until it has started it then answers no

@@ -60,6 +60,8 @@ type Config struct {
 	AwayAfter      time.Duration
 	LongAbsence    time.Duration
 	GiveUpWatch    time.Duration
+	// DiskPatience is how long reads must fail before the store may be set aside, or 0 for a minute.
+	DiskPatience   time.Duration
 	Silence        time.Duration
 	ShedAfter      time.Duration
 	LogSlow        time.Duration

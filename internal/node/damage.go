@@ -20,8 +20,8 @@ import (
 // diskPause is how long a start waits before it tries a failed read again.
 const diskPause = time.Second
 
-// awaitDisk is what a start does between the tries of a read. It never gives up, since a repair cannot be taken back.
-// Meanwhile the node counts as down, so one with a bad sector is replaced like one that is dead.
+// awaitDisk is what a start does between the tries of a read. It repairs nothing, since that cannot be taken back.
+// Meanwhile the node counts as down. badsector.go has the way out.
 //
 // A signal to stop ends the process on the spot, as a crash would. To return an error instead would hand it to
 // repairs that are under way, and to Pebble, which reports some failed reads as corruption.
@@ -38,7 +38,7 @@ func Repairable(err error) bool {
 	if failed, ok := errors.AsType[*fs.PathError](err); ok && reread.IsIOError(failed) {
 		return failed.Op == "read" || failed.Op == "open"
 	}
-	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt)
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt) || errors.Is(err, errStoreUnreadable)
 }
 
 // hostFatal returns how the host stops the node. For a loss that no other replica can mend, that says how to accept it.

@@ -540,11 +540,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12F\n" +
-	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories2\xe8\x04\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories2\xaa\x05\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
-	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12U\n" +
+	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12@\n" +
+	"\vDispensable\x12\x19.ledgerline.wire.Identity\x1a\x16.google.protobuf.Empty\x12U\n" +
 	"\x13ExchangeRevocations\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1e.ledgerline.v1.RevocationLists\x12?\n" +
 	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x128\n" +
 	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x16.ledgerline.wire.Usage\x12I\n" +
@@ -603,23 +604,25 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	11, // 11: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
 	1,  // 12: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
 	12, // 13: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	13, // 14: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
-	14, // 15: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	15, // 16: ledgerline.wire.Peer.Top:input_type -> ledgerline.v1.TopRequest
-	16, // 17: ledgerline.wire.Peer.NameCallers:input_type -> ledgerline.wire.CallerNames
-	11, // 18: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	17, // 19: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
-	0,  // 20: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 21: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	18, // 22: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	13, // 23: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
-	19, // 24: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
-	20, // 25: ledgerline.wire.Peer.Top:output_type -> ledgerline.wire.Usage
-	16, // 26: ledgerline.wire.Peer.NameCallers:output_type -> ledgerline.wire.CallerNames
-	5,  // 27: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	11, // 28: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
+	0,  // 14: ledgerline.wire.Peer.Dispensable:input_type -> ledgerline.wire.Identity
+	13, // 15: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	14, // 16: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	15, // 17: ledgerline.wire.Peer.Top:input_type -> ledgerline.v1.TopRequest
+	16, // 18: ledgerline.wire.Peer.NameCallers:input_type -> ledgerline.wire.CallerNames
+	11, // 19: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	17, // 20: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
+	0,  // 21: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 22: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	18, // 23: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	11, // 24: ledgerline.wire.Peer.Dispensable:output_type -> google.protobuf.Empty
+	13, // 25: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	19, // 26: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	20, // 27: ledgerline.wire.Peer.Top:output_type -> ledgerline.wire.Usage
+	16, // 28: ledgerline.wire.Peer.NameCallers:output_type -> ledgerline.wire.CallerNames
+	5,  // 29: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	11, // 30: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name

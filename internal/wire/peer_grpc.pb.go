@@ -24,6 +24,7 @@ const (
 	Peer_Identify_FullMethodName            = "/ledgerline.wire.Peer/Identify"
 	Peer_Discover_FullMethodName            = "/ledgerline.wire.Peer/Discover"
 	Peer_Admit_FullMethodName               = "/ledgerline.wire.Peer/Admit"
+	Peer_Dispensable_FullMethodName         = "/ledgerline.wire.Peer/Dispensable"
 	Peer_ExchangeRevocations_FullMethodName = "/ledgerline.wire.Peer/ExchangeRevocations"
 	Peer_Audit_FullMethodName               = "/ledgerline.wire.Peer/Audit"
 	Peer_Top_FullMethodName                 = "/ledgerline.wire.Peer/Top"
@@ -44,6 +45,8 @@ type PeerClient interface {
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverReply, error)
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(ctx context.Context, in *Join, opts ...grpc.CallOption) (*CatalogReply, error)
+	// Dispensable succeeds if every shard serves, and those of the asker have all their other replicas.
+	Dispensable(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// ExchangeRevocations answers once the caller's lists are on disk.
 	ExchangeRevocations(ctx context.Context, in *api.RevocationLists, opts ...grpc.CallOption) (*api.RevocationLists, error)
 	Audit(ctx context.Context, in *api.AuditRequest, opts ...grpc.CallOption) (*api.AuditReply, error)
@@ -86,6 +89,16 @@ func (c *peerClient) Admit(ctx context.Context, in *Join, opts ...grpc.CallOptio
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CatalogReply)
 	err := c.cc.Invoke(ctx, Peer_Admit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) Dispensable(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Peer_Dispensable_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -164,6 +177,8 @@ type PeerServer interface {
 	Discover(context.Context, *DiscoverRequest) (*DiscoverReply, error)
 	// Admit finds a store its node id and a copy of the catalog.
 	Admit(context.Context, *Join) (*CatalogReply, error)
+	// Dispensable succeeds if every shard serves, and those of the asker have all their other replicas.
+	Dispensable(context.Context, *Identity) (*emptypb.Empty, error)
 	// ExchangeRevocations answers once the caller's lists are on disk.
 	ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error)
 	Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error)
@@ -190,6 +205,9 @@ func (UnimplementedPeerServer) Discover(context.Context, *DiscoverRequest) (*Dis
 }
 func (UnimplementedPeerServer) Admit(context.Context, *Join) (*CatalogReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
+}
+func (UnimplementedPeerServer) Dispensable(context.Context, *Identity) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Dispensable not implemented")
 }
 func (UnimplementedPeerServer) ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeRevocations not implemented")
@@ -280,6 +298,24 @@ func _Peer_Admit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).Admit(ctx, req.(*Join))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_Dispensable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Identity)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Dispensable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Dispensable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Dispensable(ctx, req.(*Identity))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -410,6 +446,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Admit",
 			Handler:    _Peer_Admit_Handler,
+		},
+		{
+			MethodName: "Dispensable",
+			Handler:    _Peer_Dispensable_Handler,
 		},
 		{
 			MethodName: "ExchangeRevocations",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type failingNode struct {
 	failing  atomic.Bool
 	failures atomic.Int64
 	stop     func()
+	// restarts is set once the node has asked for a new process.
+	restarts atomic.Bool
 }
 
 func (n *failingNode) start(t *testing.T) {
@@ -40,7 +43,9 @@ func (n *failingNode) start(t *testing.T) {
 		return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 	}))
 	n.cfg.Fatal = func(err error) {
-		if !errors.Is(err, context.Canceled) {
+		if n.cfg.DiskPatience != 0 && node.Repairable(err) {
+			n.restarts.Store(true)
+		} else if !errors.Is(err, context.Canceled) {
 			panic(err)
 		}
 		runtime.Goexit() // A real process exits.
@@ -70,17 +75,15 @@ func (n *failingNode) restartFailing(t *testing.T) {
 	})
 }
 
-func TestNodesOutwaitTheirDisksAndAreDownMeanwhile(t *testing.T) {
-	t.Parallel()
+func startFailingNodes(t *testing.T, patience time.Duration) (nodes []*failingNode, addresses []string) {
 	addresses, release, err := local.FreeAddresses(3)
 	must(t, err)
 	t.Cleanup(release)
-	var nodes []*failingNode
 	for i, address := range addresses {
 		n := &failingNode{cfg: node.Config{
 			Name: fmt.Sprint("n", i+1), Dir: t.TempDir(), Listen: address, HTTP: "127.0.0.1:0", Peers: addresses,
-			GiveUpWatch: time.Second,
-			Lanes:       1, MemoryBytes: 64 << 20, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			GiveUpWatch: time.Second, DiskPatience: patience,
+			Lanes: 1, MemoryBytes: 64 << 20, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}}
 		if nodes = append(nodes, n); i == 0 {
 			must(t, datadir.Init(n.cfg.Dir, datadir.BeginAtOnce))
@@ -91,6 +94,62 @@ func TestNodesOutwaitTheirDisksAndAreDownMeanwhile(t *testing.T) {
 			marker.Remove("", n.cfg.Dir)
 		})
 	}
+	return nodes, addresses
+}
+
+func TestANodeWithABadSectorRejoinsOnceItsShardsAreSafeElsewhere(t *testing.T) {
+	t.Parallel()
+	nodes, addresses := startFailingNodes(t, time.Second)
+	l := newLedger(t, addresses, 100)
+	l.write(20)
+	bad := nodes[c]
+	keepsItsStore := func(when string) {
+		tries := bad.failures.Load() + 9 // That outlasts two questions.
+		eventually(t, func() error {
+			if bad.restarts.Load() {
+				t.Fatalf("the store is set aside %s", when)
+			} else if bad.failures.Load() < tries {
+				return errors.New("the node has yet to try again")
+			}
+			return nil
+		})
+	}
+
+	nodes[b].stop()
+	bad.restartFailing(t)
+	keepsItsStore("while a shard needs it")
+	nodes[b].start(t)
+	stopLoad := l.load(10 * time.Millisecond)
+	eventually(t, func() error {
+		if !bad.restarts.Load() {
+			return errors.New("the node still waits for its disk")
+		}
+		return nil
+	})
+	bad.stop()
+	bad.restarts.Store(false)
+	bad.failing.Store(false)
+	bad.start(t)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if len(status.Nodes) != 3 || status.Nodes[c].Node.Id == 3 {
+			return errors.New("the old store is still listed")
+		}
+		return settled(status)
+	})
+	stopLoad()
+	nodes[a].stop()
+	l.verify()
+	nodes[a].start(t)
+	_, err := os.Stat(filepath.Join(bad.cfg.Dir, "replaced-1", "log"))
+	must(t, err)
+
+	bad.restartFailing(t)
+	keepsItsStore("a second time")
+}
+
+func TestNodesOutwaitTheirDisksAndAreDownMeanwhile(t *testing.T) {
+	t.Parallel()
+	nodes, addresses := startFailingNodes(t, 0)
 	l := newLedger(t, addresses, 100)
 	l.write(20)
 

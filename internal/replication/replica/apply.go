@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -40,6 +41,8 @@ func (r *replica) apply(m *raftpb.Message) {
 }
 
 func (r *replica) applyEntry(e *raftpb.Entry) {
+	applied := false
+	defer r.noteCrash(e.GetIndex(), &applied)
 	term := api.Term(e.GetTerm())
 	invariant.Check(e.GetIndex() == r.applied.Index+1 && term >= r.applied.Term, "entries are applied in order, with no gap")
 	invariant.Check(e.GetIndex() <= r.log.LastIndex(), "a replica applies only what its own log has")
@@ -58,6 +61,7 @@ func (r *replica) applyEntry(e *raftpb.Entry) {
 	} else {
 		r.applyCommands(e)
 	}
+	applied = true
 }
 
 func (r *replica) afterApplying() {
@@ -90,6 +94,7 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 		case command[0] == checkCommand:
 			span = r.applyCheck(command[1:])
 		default:
+			invariant.Check(!failpoint.SkipAt("apply", uint32(r.shard)), "a test has not broken this shard")
 			result = r.machine.Apply(command)
 		}
 		if own {

@@ -152,7 +152,8 @@ func (s *Set) vacate(id api.ReplicaID) {
 func (s *Set) fill() {
 	for _, sh := range s.saved.Shards() {
 		for _, m := range sh.Members {
-			if m.Node == s.Self && s.Owns(sh.Id) && s.byShard[sh.Id] == nil && membership.Find(s.View().Shard(sh.Id).GetMembers(), m.Replica) != nil {
+			if m.Node == s.Self && s.Owns(sh.Id) && s.byShard[sh.Id] == nil && !s.isCrashing(m.Replica) &&
+				membership.Find(s.View().Shard(sh.Id).GetMembers(), m.Replica) != nil {
 				s.create(sh, m, s.saved.Version)
 			}
 		}

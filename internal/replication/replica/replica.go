@@ -112,7 +112,9 @@ func (r *replica) startRaft() {
 	if err != nil {
 		r.set.Fatal(err)
 	}
-	r.raft = node
+	if r.raft = node; r.keepsCrashing() {
+		return // The next steps apply what is committed.
+	}
 	r.keepOldPromise(r.set.Lane.Now())
 	r.publishTerm()
 	r.leaderLost(startDelay)

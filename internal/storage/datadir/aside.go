@@ -99,13 +99,18 @@ func (f *Dir) KeepLog(files vfs.FS, remains string) error {
 // Retire moves a replaced store into a new subdirectory, which it returns, and leaves
 // room for a new one. Nothing is deleted. The directory must be opened again.
 func (f *Dir) Retire() (string, error) {
-	if err := os.Mkdir(f.path(retiringDir), 0o700); err != nil {
-		return "", err
-	}
-	if err := durable.SyncDir(f.dir); err != nil {
+	if err := f.BeginRetiring(); err != nil {
 		return "", err
 	}
 	return f.finishRetiring()
+}
+
+// BeginRetiring has the next Open retire the store. It is for a process that cannot close its files.
+func (f *Dir) BeginRetiring() error {
+	if err := os.Mkdir(f.path(retiringDir), 0o700); err != nil {
+		return err
+	}
+	return durable.SyncDir(f.dir)
 }
 
 func (f *Dir) finishRetiring() (string, error) {

@@ -25,8 +25,11 @@ metadata: {name: db}
 spec:
   serviceName: ledgerline
   replicas: 3
-  # No node is ready alone, so all start together. An update still replaces one at a time.
+  # No node is ready alone, so all start together.
   podManagementPolicy: Parallel
+  # Kubernetes would replace the next pod even if another had died meanwhile. After a change, run:
+  #   ledgerline roll 'kubectl delete pod "$NODE"'
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {app: ledgerline}}
   template:
     metadata: {labels: {app: ledgerline}}
@@ -37,6 +40,8 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: ledgerline}}}
+      topologySpreadConstraints:
+        - {maxSkew: 1, topologyKey: topology.kubernetes.io/zone, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {app: ledgerline}}}
       initContainers:
         # The kubelet makes the host's directories for root alone.
         - name: own-run-dir
@@ -50,6 +55,7 @@ spec:
           command: [ledgerline, node]
           args:
             - --name=$(POD)
+            - --zone=$(ZONE)
             - --dir=/var/lib/ledgerline/node
             - --run-dir=/run/ledgerline
             - --certs=/etc/ledgerline/certs/$(POD)
@@ -59,6 +65,8 @@ spec:
             - --peers=db-0.ledgerline:7100,db-1.ledgerline:7100,db-2.ledgerline:7100
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # This is empty unless the pod gets its host's label, by the feature gate PodTopologyLabelsAdmission or a webhook.
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: XDG_STATE_HOME, value: /var/lib/ledgerline-notes}
           readinessProbe:
             httpGet: {path: /readyz/rollout, port: 7101, scheme: HTTPS}

@@ -67,6 +67,7 @@ func rootCommand() *cobra.Command {
 		restoreCommand(),
 		replicasCommand(),
 		drainCommand(),
+		rollCommand(),
 		acceptTimeCommand(),
 		giveUpCommand(),
 		partialTransactionsCommand(),

@@ -59,6 +59,36 @@ func NeededNodes(status *api.StatusReply) []api.NodeID {
 	return slices.Sorted(maps.Keys(needed))
 }
 
+// Margins counts how many more nodes each shard of a status can spare.
+type Margins struct {
+	needed  []api.NodeID
+	shards  map[api.NodeID][]api.ShardID
+	surplus map[api.ShardID]int
+}
+
+// NewMargins begins with no node taken.
+func NewMargins(status *api.StatusReply) *Margins {
+	m := &Margins{NeededNodes(status), map[api.NodeID][]api.ShardID{}, map[api.ShardID]int{}}
+	for _, s := range status.Shards {
+		m.surplus[s.Shard.Id] = surplus(s)
+		for _, member := range s.Shard.Members {
+			m.shards[member.Node] = append(m.shards[member.Node], s.Shard.Id)
+		}
+	}
+	return m
+}
+
+// Take reports whether a node can be stopped together with those that were taken before.
+func (m *Margins) Take(node api.NodeID) bool {
+	if slices.Contains(m.needed, node) || slices.ContainsFunc(m.shards[node], func(s api.ShardID) bool { return m.surplus[s] < 1 }) {
+		return false
+	}
+	for _, s := range m.shards[node] {
+		m.surplus[s]--
+	}
+	return true
+}
+
 // surplus returns how many healthy replicas a shard has beyond its majority.
 func surplus(s *api.ShardStatus) int {
 	voters := len(s.Shard.GetMembers()) - len(s.Shard.GetJoining())

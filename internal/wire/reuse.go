@@ -177,6 +177,10 @@ func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 			m.Claimed = f.value != 0
 		case 14:
 			m.Hidden = f.value != 0
+		case 60:
+			m.Enters = f.value != 0
+		case 61:
+			m.Amounts = f.bytes
 		case 260:
 			m.MarkStands = f.value != 0
 		default:

@@ -59,14 +59,48 @@ func (t *Tally) Sums(fields int) (sums []string) {
 func (x *Index) tally(t *Tally, paths []string, row record.Doc, times int64) {
 	t.Count += times
 	for i, path := range paths {
-		var v record.Value
-		if isNested(path) && !x.def.PlainNames {
-			v, _ = valueAt(row, path)
-		} else {
-			v, _ = row.Get(path)
-		}
-		n := v.Decimal()
+		n := x.amount(row, path).Decimal()
 		t.sum(i).AddNumber(&n, times)
+	}
+}
+
+func (x *Index) amount(row record.Doc, path string) (v record.Value) {
+	if isNested(path) && !x.def.PlainNames {
+		v, _ = valueAt(row, path)
+	} else {
+		v, _ = row.Get(path)
+	}
+	if v.Kind() != record.KindNumber {
+		return zero
+	}
+	return v
+}
+
+var zero, noEntry = record.Int(0), record.Null()
+
+// Amounts returns what an entry with some fields adds to a kept tally: a list of numbers, or null if there is no entry.
+func (x *Index) Amounts(fields record.Doc) record.Value {
+	if len(fields) == 0 {
+		return noEntry
+	}
+	amounts := make([]record.Value, 0, maxSummedFields)
+	for _, path := range x.def.Totals.Sum {
+		amounts = append(amounts, x.amount(fields, path))
+	}
+	return record.List(amounts...)
+}
+
+// TakeOut takes a result of Amounts out of a kept tally.
+func (t *Tally) TakeOut(amounts record.Value) {
+	if amounts.Kind() != record.KindList {
+		return
+	}
+	t.Count--
+	i := 0
+	for v := range amounts.Items() {
+		n := v.Decimal()
+		t.sum(i).AddNumber(&n, -1)
+		i++
 	}
 }
 

@@ -79,6 +79,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.hasFormat5()
 			leave.Recorded = next != nil && l.hasFormat6()
 			leave.Reorders = next != nil && l.hasFormat5() && !leave.Recorded
+			leave.Amounts = b.amountsOf(e)
 			c.Mutations = append(c.Mutations, leave)
 			l.needMark(w, b, leave)
 		}
@@ -126,6 +127,9 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 		put.Fields, put.Carries = nil, true
 	}
 	put.Enters = before.Key == nil && !b.Definition.Unique && l.hasFormat6()
+	if put.Amounts = b.amountsOf(schema.Entry{}); stays {
+		put.Amounts = b.amountsOf(before)
+	}
 	c.Mutations = append(c.Mutations, put)
 	if put.Large() {
 		l.feeder.feedOf(b, put.Shard) // Its index shard may have yet to find this leader.
@@ -136,6 +140,15 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 		put.Claimed = true
 		w.claims = append(w.claims, put)
 	}
+}
+
+// amountsOf saves an index shard that keeps totals from reading the entry that a mutation deletes or replaces. Until the build
+// is ready, a chunk may have overtaken the mutation or have yet to come, so only that shard knows what is there.
+func (b *build) amountsOf(e schema.Entry) []byte {
+	if !b.schema.KeepsTotals() || b.State != api.Index_READY {
+		return nil
+	}
+	return b.schema.Amounts(e.Fields)
 }
 
 // needMark notes that a mutation outdates an entry which its index shard may be trusting.

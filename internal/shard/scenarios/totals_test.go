@@ -203,3 +203,19 @@ func TestVerifyingFindsTheTotalsOfLargeValuesRightAmidWritesAndFailovers(t *test
 	})
 	s.expect(wrong == 0 && pieces > 5, "%d values were wrong in %d pieces", wrong, pieces)
 }
+
+func TestTotalsAreRightWhicheverOfAChunkAndAChangeComesFirst(t *testing.T) {
+	for name, late := range map[string]steps{"the chunk": sent(func(r *wire.Request) bool { return r.GetChunk() != nil }), "the change": changes} {
+		t.Run(name+" is late", func(t *testing.T) {
+			s := begin(t)
+			s.openAllWorth(30, "1")
+			held := s.Hold(late)
+			orders := s.startBuild(withTotals(openOrders()))
+			s.Run(tick)
+			s.openWorth("new", "100").succeeds().openWorth("1", "10").succeeds()
+			s.Run(tick)
+			held.Release()
+			orders.finish().total().totals(31, "139")
+		})
+	}
+}

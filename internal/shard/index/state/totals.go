@@ -13,7 +13,7 @@ import (
 
 // An index that keeps totals has a row for each value with entries: their number (a varint), and then their sums with
 // a space between two. It changes with each entry that is stored or deleted, by the difference from the entry that was there.
-// So it is right however often and in whatever order changes, chunks and repairs arrive.
+// Once the build is ready, each change comes once and in order, and says what that was. Before then, and for a repair, the entry is read.
 
 func totalsKey(dst, value []byte) []byte { return append(append(dst, totalsPrefix), value...) }
 
@@ -32,19 +32,21 @@ func (s *State) Totals(value []byte) schema.Tally {
 
 // keepTotals must come just before a mutation is stored.
 func (m *Machine) keepTotals(change *wire.Mutation) {
-	old, replaces := m.Get(change.Key)
+	replaced := change.Amounts
+	if len(replaced) == 0 {
+		old, _ := m.Get(change.Key)
+		replaced = m.Schema.Amounts(old.Fields)
+	}
 	tally := func(t *schema.Tally) {
-		if replaces {
-			m.Schema.Tally(t, old.Fields, -1)
-		}
-		if change.Op == wire.Mutation_PUT {
+		if t.TakeOut(replaced); change.Op == wire.Mutation_PUT {
 			m.Schema.Tally(t, change.Fields, 1)
 		}
 	}
 	value := m.Schema.ValueOf(change.Key)
 	totals := m.Totals(value)
 	tally(&totals)
-	if m.key = totalsKey(m.key[:0], value); totals.Count == 0 {
+	if m.key = totalsKey(m.key[:0], value); totals.Count <= 0 {
+		m.saved.Lost = m.saved.Lost || totals.Count < 0 // The entries have drifted from the table, and the totals with them.
 		m.space.Delete(m.key)
 	} else {
 		m.value = m.encodeTotals(m.value[:0], totals)

@@ -14,5 +14,9 @@ One round is under way at a time, and the queries that come meanwhile share the 
 | Writes that wait for their indexes | Every write would pay, and a dead index shard would stop them. |
 | Consistent scans | An exact scan reads the table already, unless the index fits in one page. DynamoDB's `ConsistentRead` is still refused on the scan of a global index. |
 
+**Measured** once, with three nodes on four cores, an idle table of 270 shards, and one caller by HTTP who asked for each of 300 writes at once.
+Plain queries missed 178 of them, with a median of 0.7 ms and a p99 of 3.2. Consistent ones missed none, with 2.6 and 5.4 ms, and each cost the nodes 3 ms more CPU.
+It has not been measured under load, where every index shard that is read in this way makes rounds of its own.
+
 **Checks.** The checker takes a consistent answer to claim a lag of 0, whatever it reports. Two bugs are planted:
 `consistent-query-does-not-wait` was caught by seed 1, and `consistent-query-joins-a-begun-round` by a scenario.

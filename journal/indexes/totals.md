@@ -5,11 +5,27 @@ value of 700,000 rows gave up when its digests outgrew a page, and read the whol
 
 ## Keeping them
 
-`Apply` reads the entry that a mutation replaces, and changes the value's row by the difference. The row is so a function of the stored
-entries alone. Retries, late chunks, tombstones, repairs and cutovers need no rule of their own, and a restore or a resharding builds it anew.
+`Apply` changes the value's row by the difference between the new entry and the one that it replaces. At first it always read that
+entry, so that the row was a function of the stored entries alone. The read was three fifths of the cost, and for an old order it would wait for the disk
+on every replica. Now a change says what it replaces, once its source has logged that the build is ready. Before then a chunk and a change race, and the
+entry is still read, as it is for a repair. The price: if entries drift from the table through some bug, the totals can drift from the entries.
+`index verify` reports that, and a count below zero has the index rebuilt.
 
-The alternative was to have each mutation carry the old amounts, which saves the read. It was not built. A chunk and a change race during a
-build, so only the index shard knows what is there, and one drifted entry would leave a total wrong for good.
+Three nodes on four busy cores imported 200,000 orders of 5,000 skewed merchants, and then closed them all by a second import. These are
+the nodes' microseconds of CPU for a write, in three alternating runs each, against an index that only includes the field:
+
+| | Opening: included | kept | Closing: included | kept |
+|---|---|---|---|---|
+| Reading the old entry | 39, 37, 42 | 68, 60, 58 | 49, 41, 42 | 72, 64, 64 |
+| **The change says it** | 42, 36, 35 | 52, 44, 53 | 44, 38, 39 | 52, 50, 59 |
+| Also caching the rows between commits | 26, 25, 27 | 32, 32, 46 | 36, 27, 33 | 33, 37, 46 |
+
+The machine's load changed between the rows, so the profiles decided: totals were 36 and 38% of a node's time, then 21 and 18%, and with the cache 24 and 19%.
+The cache was dropped. What is left is 8 to 10 µs a write, mostly to read and parse the value's row. That is a fifth of an import, and would be 6 or 7% of
+the 142 µs that an operation takes in a cluster. **The goal was 5%, and single writes were not measured.** A row that is not in memory is still read from the disk.
+
+On the same cores, by HTTP, a kept total of 1,000,000 rows took 1.2 ms, about as long as a page, and 146 ms from the entries. Spread over four shards
+and amid writes, half of them consistent, the median was 3.1 ms. Building the index of that one value took 7.0 s with totals, and 1.5 s without.
 
 Sums are integers of any length with a decimal point. A record's numbers lie between 1e-324 and 1e309, so a sum has at most about 700 digits,
 and no write is ever refused for a sum's sake.
@@ -44,5 +60,5 @@ since that used to be answered and two rounds would have to wait.
 ## Checks
 
 The checker bounds each total by what every record may have added. Six schedules in 23 and all chaos runs but the upgrade's ask for totals.
-Three bugs are planted: `kept-total-keeps-replaced-sum` was caught by seed 1, `kept-total-ignores-marks` by seed 51, and `total-counts-entrants`
-by a scenario. The two rounds have no model.
+Four bugs are planted: `kept-total-keeps-replaced-sum` was caught by seed 1, `kept-total-ignores-marks` by seed 51, and `total-counts-entrants`
+and `amounts-trusted-during-a-build` by scenarios. The two rounds have no model.

@@ -62,3 +62,7 @@ since that used to be answered and two rounds would have to wait.
 The checker bounds each total by what every record may have added. Six schedules in 23 and all chaos runs but the upgrade's ask for totals.
 Four bugs are planted: `kept-total-keeps-replaced-sum` was caught by seed 1, `kept-total-ignores-marks` by seed 51, and `total-counts-entrants`
 and `amounts-trusted-during-a-build` by scenarios. The two rounds have no model.
+
+Of 420 schedules with totals, seed 3407 failed: its replicas were not compared in time. It ran for 200 s, in which the new client made 4,700 captured writes,
+and the comparison was still advancing by 4 KB every 0.15 s when its one wait ended. The wait now begins again after each hundred spans that are alike.
+That keeps the seed's workload, and still fails a comparison that stalls, but no longer bounds its whole time.

@@ -83,7 +83,7 @@ func (p *process) watchVerdicts(id api.ShardID, e *raftpb.Entry) {
 
 // compareReplicas checks shards from end to end, until all the replicas that run are found alike.
 func (w *world) compareReplicas(chosen func(*truth) bool) bool {
-	c, left := w.newClient("comparer"), 0
+	c, left, spans := w.newClient("comparer"), 0, 0
 	c.timeout = 4 * time.Second
 	runs := func(node api.NodeID) bool { return w.processOf(node) != nil }
 	var check func(id api.ShardID, cursor []byte)
@@ -101,6 +101,7 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 			case err != nil || result.Differs() || slices.ContainsFunc(result.Absent, runs):
 				w.after(pollInterval, func() { check(id, cursor) })
 			case len(result.Cursor) > 0:
+				spans++
 				check(id, result.Cursor)
 			default:
 				left--
@@ -115,7 +116,18 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 			check(s.Id, nil)
 		}
 	}
-	return left == 0 || w.await("the replicas to be found alike", func() bool { return left == 0 }) && w.settle("after the replicas were compared")
+	if left == 0 {
+		return true
+	}
+	// With the smallest spans, a long schedule's shard takes over one wait to read. So each hundred spans that are alike get another.
+	const spansInAWait = 100
+	for left > 0 {
+		enough := spans + spansInAWait
+		if !w.await("the replicas to be found alike", func() bool { return left == 0 || spans >= enough }) {
+			return false
+		}
+	}
+	return w.settle("after the replicas were compared")
 }
 
 // checkStrays looks for itself. A snapshot from the altered replica can give the key to all.

@@ -114,6 +114,7 @@ func isOf(seed uint64, kinds string) bool {
 		"deposing": w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
 		"shadowing": w.shadowing, "twins": w.twinBuilds, "expiring": w.retention > 0, "grown": w.grown, "checking": w.checks.SpanBytes > 0,
 		"demoting": 0 < w.absentAfter && w.absentAfter < time.Second, "upgrading": w.upgrading, "sharing": w.hotReads > 0,
+		"counting": w.keepsTotals,
 	}
 	for kind := range strings.FieldsSeq(kinds) {
 		var remainder, modulus uint64

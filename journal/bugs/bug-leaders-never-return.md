@@ -12,3 +12,5 @@
 **Cost.** A node that is still behind after ten seconds leads again, if its logs have caught up. [Waiting for it](../recovery/failover.md) had never shown a gain.
 
 **The fix showed** [two weaknesses of elections](bug-slow-elections.md) on such machines, which no hand-over had met before.
+
+**Since [one policy for leaders](../cluster/one-leader-policy.md)** a backlog is no flag, and that test is gone. `TestADelayThatAllShareNeitherMovesLeadersNorKeepsThemAway` has its case.

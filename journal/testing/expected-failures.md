@@ -71,9 +71,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
 | Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores |
-| Nodes fall sick in turn | `TestAShardThatSlowsEveryLeaderStaysWhereItIs` | |
-| A slow node gets its shards back | `TestANodeThatStaysSlowWantsNoLeadershipsBack`* | The refusals that follow, and the hand-back by busy leaders. The test has only the node's decision. |
-| A node with slow reads leads on | `TestANodeWhoseReadsTakeASecondStopsLeading` | |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |

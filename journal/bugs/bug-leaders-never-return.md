@@ -7,7 +7,7 @@
 
 **Fix.** A backlog counts for ten seconds at most, and ends with five of calm (`liveness.NoteBacklog`). A node that is far slower than its peers is still sick, and one that needs a detour still gets nothing back.
 
-**Test.** `TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood`.
+**Test.** A test of the monitor.
 
 **Cost.** A node that is still behind after ten seconds leads again, if its logs have caught up. [Waiting for it](../recovery/failover.md) had never shown a gain.
 

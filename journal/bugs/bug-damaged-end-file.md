@@ -25,7 +25,7 @@
 - **Not covered: a file of exactly 16 or 28 bytes.** It has yet to get its second slot, and says nothing if it is bad. So does every file before data format 6.
 - **The price.** Damage to the older slot alone looks like damage to the newer one and to the last frame. After a reboot it counts as a lost end, which the other replicas mend, and which stops a lone node.
 
-A design with one sync has to keep the first two. The hard pair of histories is a confirmed last frame that rots together with every witness of it, and a power cut that spoils all that one sync was writing. Here they differ, because the frame and its witness are never unsynced together.
+[The design with one sync](../storage/one-sync.md) keeps the first, and the second unless a power cut leaves garbage. The hard pair of histories is a confirmed last frame that rots together with every witness of it, and a power cut that spoils all that one sync was writing. Here they differ, because the frame and its witness are never unsynced together.
 
 | Option | Verdict |
 |---|---|

@@ -1,0 +1,43 @@
+# One sync for a commit
+
+**The problem.** A commit synced its frame, and then the record of its end in `log.end` ([why](../bugs/bug-damaged-end-file.md)). A write also waits for the commit before it,
+so with syncs of 1 ms that cost about 1.5 ms at each replica. We wanted one sync's wait, and no loss in silence that two syncs would have reported.
+
+**What no such design can do.** With one sync, all that shows a frame to be confirmed was written together with it. A power cut that turns all those sectors into garbage
+leaves the same disk as damage to all of them afterwards. One of the two must be misjudged. We call it damage. So the log now raises no false alarm only if a power cut leaves
+each sector old or new. Segments needed that already, since a frame shares its first sector with the confirmed one before it.
+
+| Option | Verdict |
+|---|---|
+| Record the end a moment later | Damage to the last confirmed frames passes for a torn write. |
+| Sync the frame and a bare record at once | A power cut may keep the record alone, so a sound log counts as damaged. |
+| Fill segments with a pattern, so that a sector which was never written shows that | An old copy of the segment beside a new `log.end` would pass for a power cut. |
+| A ring of copies within the segment's file, under one `fdatasync` | The quickest. But a segment that is set back takes its witness along, and a restore is noticed only because two files must change. |
+| **A copy of the frame in its record, and both files synced at once** | Chosen. A record that outlasts its frame mends it. Only the last frame needs a copy, so there is no ring. |
+
+Each sector of a slot has its own checksum, at all times. Sound sectors that do not make up the frame show a power cut, and a bad one shows damage (`raftlog/copy.go`).
+A frame takes the old two steps if it has over 60,928 bytes, if it lengthens its file, before data format 6, and twice after each start, when a slot's sectors are sealed.
+The limit on size also bounds the cost in bandwidth: frames grow on a disk that falls behind, and then have no copies.
+
+**How to sync two files at once.** A program in C wrote to ext4 on a busy virtual disk with a write cache, taking the ways in turn, 600 times each. These are the median and p90, and the CPU, in µs.
+
+| | One writer, 4 KB | Three writers, 4 KB | Three writers, 32 KB |
+|---|--:|--:|--:|
+| The frame, and then a bare record | 354, 809; 106 | 265, 408; 66 | 323, 481; 74 |
+| **A second thread syncs the copy** | 300, 568; 133 | 237, 364; 86 | 338, 476; 104 |
+| `sync_file_range` begins the copy's write, and two `fdatasync`s follow | 295, 582; 88 | 261, 403; 55 | 352, 504; 69 |
+| One file alone, as a bound | 225, 456; 64 | 164, 297; 40 | 210, 327; 48 |
+
+So on a quick disk two files get at most half of what one would, since each has its flush. We took the thread because it overlaps the whole of a slow sync, whatever makes that slow.
+
+**Restores.** A restore shows by having changed both files after their last deadline ([how](../bugs/bug-restore-that-truncates-nothing.md)). Both now have unsynced writes together.
+A file system that made both change times durable, and the bytes of neither, would make the directory count as a copy after a power cut. That takes a whole commit of its journal
+within our one sync, and loses nothing.
+
+**Before data format 6** a node renewed its fingerprint at every commit, which is three more syncs, since the last release would not have understood deadlines. It reads only the first 16 bytes
+of `log.end`, so they do it no harm. Two things were missing. A deadline's checksum now covers its extent, so that none stays in force once the last release has overwritten that.
+And each segment gets the reserved block which that release looks for. Where that cannot be made, as on ZFS, the node renews at every commit, as that release does.
+
+**Tests.** `model/log_end.pml` breaks without the copy, and without the sectors' checksums. It also showed us a false alarm that we had not thought of: a cut in a frame, and then one that
+spoils the slot which the next start rewrites. That too needs a sector of garbage. Two tests try every set of a commit's sectors, left old or spoiled, and each has a planted bug.
+Four older tests spoil the last frame and want that reported. A start would now mend it, so they spoil the copy too.

@@ -153,12 +153,22 @@ func (n *node) watchFingerprint(logs *raftlog.Store) (stop func()) {
 	return func() { _ = watch.Close() } // It has written nothing that could be lost.
 }
 
-// keepFingerprintFresh renews the fingerprint as the log advances.
+// keepFingerprintFresh renews the fingerprint as the log advances. It also prepares the renewal for which the first
+// commit in the log's next segment will have to wait.
 func (n *node) keepFingerprintFresh(ctx context.Context, logs *raftlog.Store) {
+	renewals := time.NewTicker(renewInterval)
+	defer renewals.Stop()
 	var renewedAt uint64
-	for sleep(ctx, renewInterval) {
-		if durable := logs.Durable(); durable != renewedAt && n.renewFingerprint() {
-			renewedAt = durable
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-logs.NearlyFull():
+			_ = n.fingerprint.Prepare() // The renewal tries again.
+		case <-renewals.C:
+			if durable := logs.Durable(); durable != renewedAt && n.renewFingerprint() {
+				renewedAt = durable
+			}
 		}
 	}
 }

@@ -111,6 +111,13 @@ type File struct {
 	blind bool
 	// adopted says that the operator vouches for the store.
 	adopted bool
+	// next, unless nil, is of the files that are ready to take the place of the fingerprint and its spare.
+	next *prepared
+}
+
+type prepared struct {
+	born   identity
+	origin Origin
 }
 
 // Open judges the fingerprint in a directory, and writes nothing.
@@ -244,28 +251,54 @@ func (f *File) replace(origin Origin) error {
 		}
 		f.original = identity{}
 	}
-	var born identity
-	var mark content
-	err := createTemp(f.path, func(temp string) (data []byte, err error) {
-		born, err = f.identifyNew(temp)
-		// A copy goes on naming its original until it takes that one's place, however often it restarts.
-		mark = content{cmp.Or(f.original, born), origin}
-		return mark.encode(), err
-	})
-	if err != nil {
-		return err
+	if f.next == nil || f.next.origin != origin || f.original != (identity{}) {
+		if err := f.prepare(origin); err != nil {
+			return err
+		}
 	}
-	if err := f.replaceSpare(mark); err != nil {
-		return err
-	}
-	if err := os.Rename(f.path+tempSuffix, f.path); err != nil {
-		return err
+	born := f.next.born
+	f.next = nil
+	for _, path := range []string{f.sparePath(), f.path} {
+		if err := os.Rename(path+tempSuffix, path); err != nil {
+			return err
+		}
 	}
 	f.origin, f.unproven, f.blind = origin, false, born == blind || born == unsure
 	if err := syncPath(dir); err != nil || !born.isTwins() {
 		return err
 	}
 	return removeOthers(twinDir(dir, born.Volume), twinPrefix, twinName(born))
+}
+
+// Prepare makes and syncs the files of the next renewal, which then only has to rename them. A backup may have those
+// files too, but under names that nobody reads.
+func (f *File) Prepare() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.next != nil || f.original != (identity{}) {
+		return nil
+	}
+	return f.prepare(f.verdict())
+}
+
+func (f *File) prepare(origin Origin) error {
+	f.next = nil
+	next := &prepared{origin: origin}
+	var mark content
+	err := createTemp(f.path, func(temp string) (data []byte, err error) {
+		next.born, err = f.identifyNew(temp)
+		// A copy goes on naming its original until it takes that one's place, however often it restarts.
+		mark = content{cmp.Or(f.original, next.born), origin}
+		return mark.encode(), err
+	})
+	if err != nil {
+		return err
+	}
+	if err := f.prepareSpare(mark); err != nil {
+		return err
+	}
+	f.next = next
+	return nil
 }
 
 func (f *File) identifyNew(path string) (born identity, err error) {

@@ -309,3 +309,27 @@ func TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted(t *testing.T) {
 		xfail.Known(t, "a directory that a move left can become the cluster on its own machine, if "+adopted+" was adopted", err)
 	}
 }
+
+// The backup has the prepared files too, and is put over the node's own.
+func TestAPreparedRenewalOutdatesABackupAndKeepsToItsOrigin(t *testing.T) {
+	dir, f, _ := marked(t)
+	must(t, f.Prepare())
+	ready, err := os.Stat(f.path + tempSuffix)
+	must(t, err)
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	must(t, f.Renew())
+	if now, err := os.Stat(f.path); err != nil || !os.SameFile(now, ready) {
+		t.Fatalf("the renewal has not taken the prepared file: %v", err)
+	}
+	demand(t, dir, Own)
+	for _, name := range []string{Name, SpareName, Name + tempSuffix, SpareName + tempSuffix} {
+		data, err := os.ReadFile(filepath.Join(backup, name))
+		must(t, errors.Join(err, os.WriteFile(filepath.Join(dir, name), data, 0o600)))
+	}
+	demand(t, dir, Copied)
+
+	must(t, f.Prepare())
+	must(t, f.SetOrigin(CatchingUp))
+	demand(t, dir, CatchingUp)
+}

@@ -12,13 +12,13 @@ import (
 // SegmentNotePrefix begins the name of that file. It is the one that the backups of earlier releases have.
 const SegmentNotePrefix = "watermark-of-"
 
-// NoteSegment durably names the segment that a log now writes to, given its path.
+// NoteSegment names the segment that a log now writes to, given its path. The renewal that must follow makes that durable.
 func NoteSegment(segment string) error {
 	dir, note := filepath.Dir(segment), SegmentNotePrefix+filepath.Base(segment)+".note" // It must not end like a segment.
 	if err := os.WriteFile(filepath.Join(dir, note), nil, 0o600); err != nil {
 		return err
 	}
-	return removeOthers(dir, SegmentNotePrefix, note)
+	return unlinkOthers(dir, SegmentNotePrefix, note)
 }
 
 // NotesSegment reports whether a directory has such a note.

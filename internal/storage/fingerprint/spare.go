@@ -17,16 +17,11 @@ const SpareName = Name + "-spare"
 
 func (f *File) sparePath() string { return filepath.Join(filepath.Dir(f.path), SpareName) }
 
-// replaceSpare leaves the sync of the directory to its caller.
-func (f *File) replaceSpare(mark content) error {
-	err := createTemp(f.sparePath(), func(temp string) ([]byte, error) {
+func (f *File) prepareSpare(mark content) error {
+	return createTemp(f.sparePath(), func(temp string) ([]byte, error) {
 		own, err := f.identify(temp)
 		return append(content{Identity: own}.encode(), mark.encode()...), err
 	})
-	if err != nil {
-		return err
-	}
-	return os.Rename(f.sparePath()+tempSuffix, f.sparePath())
 }
 
 // readSpare returns what the fingerprint said, if the spare is sound and is the very file that was made with it.

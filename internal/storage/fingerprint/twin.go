@@ -120,13 +120,17 @@ func named(dir, prefix string) (names []string, err error) {
 
 // removeOthers durably deletes the files that have a prefix, but for some.
 func removeOthers(dir, prefix string, kept ...string) error {
+	return errors.Join(unlinkOthers(dir, prefix, kept...), syncPath(dir))
+}
+
+func unlinkOthers(dir, prefix string, kept ...string) error {
 	names, err := named(dir, prefix)
 	for _, name := range names {
 		if !slices.Contains(kept, name) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
 		}
 	}
-	return errors.Join(err, syncPath(dir))
+	return err
 }
 
 func syncPath(path string) error {

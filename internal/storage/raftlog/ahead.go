@@ -21,7 +21,13 @@ type ahead struct {
 	// failed keeps the file from being tried again before the next segment.
 	failed bool
 	due    chan struct{}
+	// nearlyFull is signalled once for each segment. announced is the syncer's, and is the last of those.
+	nearlyFull chan struct{}
+	announced  uint32
 }
+
+// NearlyFull is signalled shortly before Run begins a new segment, so that the owner can prepare for that too.
+func (s *Store) NearlyFull() <-chan struct{} { return s.ahead.nearlyFull }
 
 // wantedAhead returns how much of the next file there should be by now. Filling begins when an eighth of the present
 // segment is used, so that a quiet node needs no second file, and ends an eighth before the file is needed.
@@ -35,11 +41,20 @@ func (s *Store) wantedAhead() int64 {
 }
 
 func (s *Store) signalAhead() {
-	if s.ahead.size.Load() < s.wantedAhead() || s.ahead.size.Load() > 0 && s.short() {
-		select {
-		case s.ahead.due <- struct{}{}:
-		default:
-		}
+	a := &s.ahead
+	if a.size.Load() < s.wantedAhead() || a.size.Load() > 0 && s.short() {
+		signal(a.due)
+	}
+	if end := position(s.Durable()); end.segment() != a.announced && end.offset() >= s.segmentBytes/16*15 {
+		a.announced = end.segment()
+		signal(a.nearlyFull)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

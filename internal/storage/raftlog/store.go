@@ -132,7 +132,7 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.OneEndSlot == nil {
 		s.end.oneSlot = func() bool { return false }
 	}
-	s.ahead.due = make(chan struct{}, 1)
+	s.ahead.due, s.ahead.nearlyFull = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.mu.needs = map[*Log]uint32{}
 	if err := s.recover(cfg.MustExist); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", cfg.Dir, err), s.Close())

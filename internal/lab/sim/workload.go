@@ -53,6 +53,8 @@ type workload struct {
 	building bool
 	// accountCount is 0 unless some clients send transactions.
 	accountCount int
+	// counting says that further clients ask for totals.
+	counting bool
 }
 
 func newWorkload(w *world) *workload {
@@ -128,6 +130,9 @@ func (l *workload) startClients() {
 	}
 	if l.accountCount > 0 {
 		l.startTransacting()
+	}
+	if l.counting {
+		l.startCounting()
 	}
 	if l.chance(50) {
 		l.probe()
@@ -371,6 +376,9 @@ func (l *workload) audit() {
 	c := l.newClient("audit")
 	c.audit = true
 	finish := func() { l.running-- }
+	if l.counting && slices.Contains(l.indexes, l.open) {
+		l.auditTotals(c)
+	}
 	for _, table := range l.plainTables() {
 		l.running++
 		c.scan(table, finish)

@@ -11,12 +11,13 @@ import (
 // frames, two acknowledgements and three syncs. So a busy node's lane proposes for all its shards together, and they
 // share those: this is group commit.
 //
-// A lane with time to spare proposes its next group as soon as its last one has been applied. So a write waits for half
-// of a commit on average, and for nothing if none is under way.
+// A lane proposes its next group as soon as its last one has been applied. So a write waits for half of a commit on
+// average, and for nothing if none is under way.
 //
-// A group goes at the next fixed time at the latest, so a slow shard, disk or network holds up nobody for longer. A loaded
-// lane proposes only then. The times are those of the wall clock. All lanes of a copyset's nodes then propose at the same
-// moment, and a node syncs once for its own entries and its peers'. A wrong clock only loses that.
+// A group goes at the next fixed time at the latest, so a slow shard holds up nobody for longer. A lane proposes only
+// then if it is loaded, or if its disks or its network make most commits take longer than the interval. The times are
+// those of the wall clock. All lanes of a copyset's nodes then propose at the same moment, and a node syncs once for its
+// own entries and its peers'. A wrong clock only loses that.
 //
 // A write that needs two commits in a row would wait twice, and the second time for most of an interval. So its
 // commands are hurried: they are proposed at once, as long as they are few. journal/speed/commit-timing.md has the
@@ -47,6 +48,8 @@ type groupCommit struct {
 	// released numbers the groups. So many leaders of the last one have yet to apply an entry.
 	released    uint64
 	outstanding int
+	// slow is by how many the commits that took over an interval outnumber the others. It loses a part at each tick.
+	slow int
 	// counted is how many commands the node had applied, at countedAt.
 	counted   uint64
 	countedAt time.Duration
@@ -60,7 +63,8 @@ func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
 	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
 	s.counted, s.countedAt = commands, now
-	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad
+	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad && s.slow <= 0
+	s.slow = s.slow * 3 / 4
 	s.hurries = s.hurries * (hurryTicks - 1) / hurryTicks
 }
 
@@ -91,18 +95,20 @@ func (s *Set) paceGroup() {
 }
 
 func (s *Set) releaseOnTime() {
-	if s.timerSet = false; len(s.group) > 0 {
+	s.timerSet = false
+	if len(s.group) > 0 {
 		s.releaseGroup()
 		s.Logs.ExpectOthers()
 	}
 }
 
 func (s *Set) releaseGroup() {
+	now := s.Lane.Now()
 	s.released, s.outstanding = s.released+1, 0
 	for _, t := range s.group {
 		// A leader that was hurried may be listed twice, or have nothing left to propose.
 		if t.inGroup && t.current() {
-			t.lastGroup = s.released
+			t.lastGroup, t.releasedAt = s.released, now
 			s.outstanding++
 			t.r.touch()
 		}
@@ -115,9 +121,18 @@ func (s *Set) releaseGroup() {
 // entryApplied is told of each entry that the leader has proposed itself.
 func (t *term) entryApplied() {
 	t.entriesInFlight--
-	if s := t.r.set; t.lastGroup == s.released && s.outstanding > 0 {
-		t.lastGroup = 0
+	if t.lastGroup == 0 {
+		return
+	}
+	s := t.r.set
+	if t.lastGroup == s.released {
 		s.outstanding--
+	}
+	t.lastGroup = 0
+	if s.Lane.Now()-t.releasedAt > DefaultCommitInterval {
+		s.slow++
+	} else {
+		s.slow--
 	}
 }
 

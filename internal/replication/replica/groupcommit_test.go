@@ -1,6 +1,9 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAGroupGoesOnceTheLastOneIsAppliedOrOnTime(t *testing.T) {
 	for _, selfClocked := range []bool{true, false} {
@@ -26,6 +29,25 @@ func TestAGroupGoesOnceTheLastOneIsAppliedOrOnTime(t *testing.T) {
 		waits()
 		if s.releaseOnTime(); leader.inGroup {
 			t.Fatal("a write waits beyond the fixed time")
+		}
+	}
+}
+
+func TestALaneKeepsToTheFixedTimesWhileItsCommitsAreSlow(t *testing.T) {
+	g := foundedBy(t, 1, 2, 3)
+	s, leader := g.set, &term{env: env{g.replica, func() bool { return true }}}
+	var now time.Duration
+	for _, took := range []time.Duration{time.Millisecond, 3 * time.Millisecond, time.Millisecond} {
+		for range 10 {
+			s.busy = true
+			s.joinGroup(leader)
+			s.releaseOnTime()
+			now += took
+			s.Lane.Clock = clockAt(now)
+			leader.entryApplied()
+		}
+		if s.tickGroupCommit(); s.selfClocked != (took < DefaultCommitInterval) {
+			t.Errorf("with commits of %v, it clocks itself: %t", took, s.selfClocked)
 		}
 	}
 }

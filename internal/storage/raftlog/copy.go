@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 )
 
@@ -99,6 +100,7 @@ type sideSyncer struct {
 }
 
 func (y *sideSyncer) run() {
+	defer affinity.Hurry()() // Every write waits for it.
 	for y.begin.Wait(); y.file != nil; y.begin.Wait() {
 		y.err = y.file.SyncData()
 		y.done.Ring()

@@ -79,3 +79,12 @@ We ran that alone against the same code without it, in turn on 32 cores, for 4 s
 
 A lane's tick takes 1.5 to 2 ms in every 50, and only lookups interrupt it. So we expected it to be the p99 of each step of a write. 1c4fa56b ticks eight replicas in a turn, and switches that on and off every 2 s.
 On 32 cores the median second's p99 of a sign-up was 11.8 ms without it and 11.7 with it at 20,000 a second, though the padding may have hidden a gain. At 130,000 it was 31 and 43 without, and 34 and 30 with. We left it out.
+
+## Groups that clock themselves
+
+At a light load a write waited 0.9 ms for its group, and about as long for its commit. Now a lane proposes its next group as soon as its last has been applied, and the fixed times are only a limit.
+[The runs](../storage/one-sync.md#what-it-gave) took 0.8 ms off a create's median and about 0.5 off its p99, for 2 to 12% more CPU. Sign-ups were hurried already, and gained nothing.
+
+With slow syncs it gained 0.3 ms of the median and nothing of the tail. With about 1 ms between nodes, the two changes together left the writes' p99 as it was, and raised the lookups' from 3.1, 3.7 and 3.4 ms to 3.8, 3.8 and 3.9.
+The proxy that made the delay had more packets to carry, which may be why. So a lane keeps to the fixed times while most of its commits take longer than the interval.
+It does so too while its loop works for over 55% of the time. An earlier trial at 100,000 operations a second had a write p99 of 8.8 to 13 ms with such groups, and 7.1 to 8.4 without, though other switches differed too.

@@ -41,3 +41,34 @@ And each segment gets the reserved block which that release looks for. Where tha
 **Tests.** `model/log_end.pml` breaks without the copy, and without the sectors' checksums. It also showed us a false alarm that we had not thought of: a cut in a frame, and then one that
 spoils the slot which the next start rewrites. That too needs a sector of garbage. Two tests try every set of a commit's sectors, left old or spoiled, and each has a planted bug.
 Four older tests spoil the last frame and want that reported. A start would now mend it, so they spoil the copy too.
+
+## What it gave
+
+`bench sweep --accounts 100000 --orders 200000 --rates 12000 --duration 5s --warmup 1s` on 32 quiet cores, with three nodes. bb2c9f66 has each change behind a switch, and the script.
+Each cell has three runs, in milliseconds. The host withheld up to 1% of the CPU, and more in the second run without either change on the machine's own disk.
+Slow syncs are made by `strace`, which adds 0.7 ms and its own time to each `fdatasync`. A proxy holds the nodes' traffic for 0.4 ms each way, and its own time, and shares their CPUs.
+
+| | | Create, median | Create, p99 | Sign-up, median | Sign-up, p99 | Nodes' µs |
+|---|---|--:|--:|--:|--:|--:|
+| Its own disk | Neither | 2.8, 3.0, 2.8 | 4.6, 7.7, 4.7 | 3.4, 3.7, 3.4 | 8.9, 12, 9.3 | 605, 586, 551 |
+| | One sync | 2.6, 2.5, 2.6 | 4.1, 4.3, 4.1 | 2.9, 2.8, 2.8 | 7.5, 8.3, 7.7 | 575, 561, 571 |
+| | [Self-clocked groups](../speed/commit-timing.md#groups-that-clock-themselves) | 2.0, 2.2, 2.1 | 3.6, 5.7, 4.2 | 3.4, 3.7, 3.6 | 8.0, 9.7, 8.4 | 586, 608, 596 |
+| | Both | 1.6, 1.8, 2.0 | 3.3, 4.6, 4.2 | 2.9, 3.0, 3.5 | 6.7, 7.7, 8.5 | 621, 643, 681 |
+| Slow syncs | Neither | 6.4, 6.5, 5.9 | 8.8, 12, 8.0 | 11, 11, 9.9 | 27, 33, 23 | 513, 524, 486 |
+| | One sync | 4.5, 4.5, 4.8 | 6.9, 8.1, 7.0 | 6.9, 6.9, 7.4 | 17, 17, 18 | 562, 570, 591 |
+| | Self-clocked groups | 6.1, 6.2, 6.2 | 8.6, 11, 8.8 | 11, 11, 11 | 25, 28, 25 | 520, 529, 524 |
+| | Both | 4.1, 4.2, 4.4 | 7.0, 7.8, 6.7 | 7.0, 7.0, 7.3 | 16, 20, 17 | 579, 580, 600 |
+| A slow network | Neither | 4.3, 4.4, 4.5 | 6.1, 7.9, 6.5 | 7.5, 7.5, 7.7 | 18, 21, 20 | 519, 533, 542 |
+| | Both | 3.7, 3.7, 4.0 | 7.0, 7.0, 6.6 | 7.3, 7.2, 7.9 | 18, 17, 18 | 592, 591, 613 |
+
+So one sync takes a third off a write where syncs are slow, for a tenth more CPU, since the disk then takes more commits. On a quick disk it takes off a tenth.
+
+A node that can still go back made 412 syncs for 200 writes, where the last release made 410. That release then started on its directory after a power cut, and took it for its own.
+
+## A new segment
+
+The first commit in a segment waited for five syncs that each commit the file system's journal: the segment's name, the note of it, and a new fingerprint with its spare.
+The fingerprint's files are now made when the old segment is nearly full, and share the note's sync of the directory. That leaves two. We did not time this alone.
+
+The rest cannot be done ahead as the format is. A header holds the end of the segment before. And a fingerprint that is renewed earlier would fit a snapshot
+from the very end of the old segment, whose restore need not write to any segment.

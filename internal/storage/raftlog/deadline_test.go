@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"path"
 	"testing"
 	"time"
 
@@ -10,8 +11,9 @@ import (
 
 // A datedDisk keeps change times as Linux does: it sets one just before it takes a write's bytes.
 type datedDisk struct {
-	cfg     Config
-	now     time.Time
+	cfg Config
+	now time.Time
+	// changed goes by a file's directory, since a segment is written under the name by which it was opened.
 	changed map[string]time.Time
 	// stall is how long each write waits before that. Then inWrite runs.
 	stall   time.Duration
@@ -23,7 +25,7 @@ func newDatedDisk() *datedDisk {
 	d.cfg = config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpFileWrite {
 			d.now = d.now.Add(d.stall)
-			d.changed[op.Path] = d.now
+			d.changed[path.Dir(op.Path)] = d.now
 			d.inWrite()
 		}
 		return nil
@@ -33,7 +35,7 @@ func newDatedDisk() *datedDisk {
 }
 
 func (d *datedDisk) rewritten(t *testing.T) bool {
-	rewritten, err := Rewritten(d.cfg, func(path string) (time.Time, error) { return d.changed[path], nil })
+	rewritten, err := Rewritten(d.cfg, func(file string) (time.Time, error) { return d.changed[path.Dir(file)], nil })
 	must(t, err)
 	return rewritten
 }

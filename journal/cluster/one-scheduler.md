@@ -26,7 +26,7 @@ Most failed calls of the [worst hour](worst-hour-on-one-machine.md) were writes 
 That rule was made for clients that double their load. But here they sent what they always had, and the cause was a slow CPU that would soon lose its shards, or a lost peer's load.
 
 A lane now remembers the rate that it has lately carried without a queue. Up to 1.5 times that, and 2.25 after a peer's loss, it refuses only once it has been 64 ms behind for 2 s, or a second behind, and then steers to 32 ms.
-Beyond that rate the old rule holds. Bulk work falls to its least share at the first standing queue.
+Beyond that rate the old rule holds. Bulk work falls to its least share at the first standing queue, and peers hear that the node is strained when they used to.
 
 - Patience for every load was rejected without a trial. The [old rule of overload](overload.md) that let queues grow had several times the lookups' p99.
 - So was a queue in which the excess waits. Long turns are cheaper for each write, so the lane's own queue does the same and carries more.
@@ -46,6 +46,18 @@ At 98% the least share does not fit. At 120% a split ran 155 jobs for 462.
 
 The syncer, and the threads that read for requests, get the short time slice of a loop and five steps of priority where the process may have those. Scans, checksums and copies use another pool of threads, without.
 A trial on large data, in which all work off the lanes had it, took the lookups' tail from 16 to 28 ms (five runs) to 15 and 16.
+
+With the data in memory, on four busy CPUs, the syncer's priority made no difference that we could tell from the noise. Three runs each, of 6 s:
+
+| | µs for an operation, without; with | Writes' p99 in ms, without; with |
+|---|--:|--:|
+| Three nodes with a CPU each, 8,000 a second | 176, 169, 157; 179, 170, 173 | 10, 26, 34; 13, 9, 7 |
+| One node with three, 15,000 a second | 52, 55, 44; 55, 50, 51 | 7, 7, 49; 63, 15, 9 |
+
+## Overload
+
+`bench overload --capacity 20000 --duration 12s`, with three nodes on one CPU. Before these changes they served 126 and 120% of that, with a lookup p99 of 103 and 64 ms. After them it was 118 and 107%, with 54 and 47 ms,
+and two elections in the second run. Six later runs, on a busier machine, served 91 to 108% and had none; in one of those, without the syncer's priority, lookups were refused too.
 
 ## One failure that we did not trace
 

@@ -86,6 +86,8 @@ type Controller struct {
 	lookups, writes demand
 	open            atomic.Int32 // clients' requests that are not yet answered
 	drawn           atomic.Uint64
+	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
+	bearing atomic.Bool
 }
 
 // New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
@@ -161,6 +163,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 		c.overdue = 0
 	}
 	patient := c.bears(now, delay, offered) || now < c.burstUntil
+	c.bearing.Store(patient && c.overdue >= overloadTicks)
 	if c.familiar(offered) {
 		target = c.shedAfter * leeway
 	}
@@ -208,6 +211,9 @@ func (c *Controller) bears(now, delay time.Duration, offered float64) bool {
 
 // Refusing reports whether any writes are being refused.
 func (c *Controller) Refusing() bool { return c.writes.refused.Load() > 0 && c.open.Load() > fewOpen }
+
+// Strained reports whether the lane refuses writes, or has been behind for long enough to. Builds that it only follows must then slow down.
+func (c *Controller) Strained() bool { return c.Refusing() || c.bearing.Load() }
 
 // Load tells the lane's scheduler what the last tick has found.
 func (c *Controller) Load() sched.Load {

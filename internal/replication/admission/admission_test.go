@@ -268,3 +268,13 @@ func TestALaneThatHasBecomeSlowShedsItsExcessAndNoMore(t *testing.T) {
 		t.Errorf("%d are served in a tick, of a capacity of 800", served/200)
 	}
 }
+
+func TestALaneSaysThatItIsStrainedBeforeItsPatienceEnds(t *testing.T) {
+	c := accustomed()
+	if c.offer(2*overloadTicks, 500, always(4*DefaultShedAfter)); !c.Strained() || c.Refusing() {
+		t.Errorf("strained is %v, and refusing %v", c.Strained(), c.Refusing())
+	}
+	if c.offer(1, 500, always(0)); c.Strained() {
+		t.Error("the strain outlasts the queue")
+	}
+}

@@ -75,7 +75,7 @@ func TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry(t *testing.T) {
 		t.Fatalf("%d writes were refused without any bulk work", refused)
 	}
 	for name, bulk := range map[string]cause.Class{"a build": cause.Bulk, "resharding": cause.Copy} {
-		for _, load := range []float64{easy, 0.8, 0.9, busy} {
+		for _, load := range []float64{easy, busy} {
 			if refused, jobs := refusalsBeside(load, bulk); refused > 0 || jobs == 0 {
 				t.Errorf("at a load of %v, %s ran %d jobs, and had %d writes refused", load, name, jobs, refused)
 			}

@@ -297,6 +297,7 @@ func (m *Table) CloneVT() *Table {
 	r.DroppedUs = m.DroppedUs
 	r.Origin = m.Origin.CloneVT()
 	r.Restoring = m.Restoring
+	r.ExtendsLeases = m.ExtendsLeases
 	if rhs := m.Key; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1584,6 +1585,9 @@ func (this *Table) EqualVT(that *Table) bool {
 		}
 	}
 	if !this.TakenCalls.EqualVT(that.TakenCalls) {
+		return false
+	}
+	if this.ExtendsLeases != that.ExtendsLeases {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3218,6 +3222,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExtendsLeases {
+		i--
+		if m.ExtendsLeases {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.TakenCalls != nil {
 		size, err := m.TakenCalls.MarshalToSizedBufferVT(dAtA[:i])
@@ -5506,6 +5522,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.TakenCalls != nil {
 		l = m.TakenCalls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExtendsLeases {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8884,6 +8903,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendsLeases", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExtendsLeases = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,7 @@
 #define T    1     /* how long a lease lasts */
 #define WAIT 2     /* how long a leader waits for one to run out */
 #define NONE 9
-#define MAX  3     /* versions of the catalog */
+#define MAX  4     /* versions of the catalog */
 #define less(t) t = (t > 0 && t != NONE -> t - 1 : t)
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
@@ -34,6 +34,7 @@ bool asked, arrived, current;     /* current: nothing has been granted since it 
 byte answer = NONE;
 byte lapse = NONE, savedLapse = NONE;
 bool setBack;
+bool follows;                     /* it has logged the definition by which leases may be extended */
 
 inline elect(trusted) {
   asked = false; arrived = false; current = false; answer = NONE;
@@ -72,6 +73,9 @@ end:
   /* An extension. */
   :: d_step { askLeft == NONE && promise != 0 -> askLeft = T; askPromise = promise; askEra = promiseEra; askSource = source }
   :: d_step { (askLeft != NONE && !extended
+#ifndef NO_FIRST_END
+       && ended[askSource] != 0
+#endif
 #ifndef NO_END_CHECK
        && ended[askSource] <= askPromise
 #endif
@@ -90,7 +94,8 @@ end:
        extended = false; askLeft = NONE; askPromise = 0; askEra = 0; askSource = 0 }
 
   /* The end of a promise. The catalog works out the wait as it proposes that. */
-  :: d_step { !asked && !proposed -> asked = true; current = true }
+  :: d_step { follows = true }
+  :: d_step { follows && !asked && !proposed -> asked = true; current = true }
   :: d_step { asked && !arrived && version < MAX -> arrived = true; proposed = true;
 #ifdef NO_WAIT_FOR_EXTENSIONS
        answer = 0
@@ -105,7 +110,7 @@ end:
 
   :: d_step { (lapse == NONE && !granted
 #ifndef NO_END_BEFORE_LAPSE
-       && overIn != NONE
+       && (overIn != NONE || !follows)
 #endif
        ) -> lapse = max(waitLeft, (overIn == NONE -> 0 : overIn)) }
   :: d_step { lapse = NONE }
@@ -131,6 +136,6 @@ end:
   :: d_step { leads == 1 && source == 0 && !granted -> source = 1 }
 #endif
 
-  :: d_step { waitLeft == 0 && overIn == 0 -> assert(leaseLeft == 0) }
+  :: d_step { waitLeft == 0 && (overIn == 0 || !follows) -> assert(leaseLeft == 0) }
   od
 }

@@ -13,6 +13,10 @@ rows fails if any of them is at a source whose lease has run out and that cannot
 **What an end covers.** One for each pair would be 1.7 million numbers. One for each index shard would let any source's failed mark stop the
 extensions for the stalled one. So there is one for each source: a stalled source logs none, and a healthy one soon grants again.
 
+**Only with five replicas of the catalog.** At first every cluster had extensions. `TestAnIndexShardThatIsDownStopsNoWriteAndCatchesUp` then failed: among five nodes, the
+two that it kills had the catalog's majority too, so closes waited for good. No two machines can do that to five replicas. The table's definition says when the rule
+begins, since a new leader must know whether its predecessor followed it. That also spared a detour for the time before data format 6.
+
 **What it costs.**
 
 - While an index shard and the catalog are both out of a source's reach, writes that remove entries there wait. So does all of a shard that may have lost writes.

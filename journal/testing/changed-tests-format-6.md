@@ -12,5 +12,4 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | `TestALeaderWhoseClocksHaveStoppedGoesByItsFollowers` | Its change drew `if_absent` at random, for a record that exists, and so was refused before anything was tested. | As strict. |
 | `TestEveryPromiseHoldsThroughAnUpgrade` | It failed one run in three, since the checker read paths as format 6 does while the cluster was at 4 or 5. Its tables now draw nothing that the formats read differently. | **Slightly looser.** A list at an outer name, and a `SET` of an outer name, were drawn across an upgrade before. Other runs still draw them. To be as strict, the checker must accept either reading until the format has risen. |
 | The simulation's check that an orphaned child's parents are kept | Seed 485 failed: the child had itself been merged into a shard that had every record, so its parents were rightly deleted. The check now asks about the shards that hold the child's hashes at that time. | Its planted bug is still caught by schedules (seed 3812). Not yet read by anyone else. |
-| Four scenarios: `TestADeadIndexShardStopsWritesForOneLeaseAtMost`, `TestARestingIndexTrustsNoRow`, `TestWhileIndexingIsHeldBackNothingWrongIsSaid`, `TestNoLeaseIsGrantedWhileAnUnmarkedCommitIsInFlight` | A lease no longer ends by time alone. The first close beside a silent index shard may take 250 ms or a repeated push, where it took no time, and the last test holds marks back to get its unmarked commit. What pages may show is unchanged. | Not yet reviewed |
 | `TestAJointGroupGoesBackToItsOldVoters` | It noted the term of the last removal, which on one seed was that of a later move. It now notes the first, and still catches its planted bug. | Not yet reviewed |

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +21,7 @@ func forEachKindOfIndex(t *testing.T, test func(*testing.T, oneAccount)) {
 		t.Run(fmt.Sprint("unique=", unique), func(t *testing.T) {
 			t.Parallel()
 			w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.aim, s.giveUpAfter, s.awayAfter = aimAt(fleetSize), time.Minute, time.Hour })}
+			w.operator.setReplicas("", api.MaxReplicas)
 			w.load = newWorkload(w.world)
 			w.load.byEmail.definition = &api.IndexDefinition{Partition: []string{"email"}, Shards: 1, Unique: unique}
 			create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}
@@ -72,9 +72,7 @@ func TestPagesGoOnBesideAStalledSource(t *testing.T) {
 			forEachKindOfIndex(t, func(t *testing.T, a oneAccount) {
 				a.signsUp(a.id, "old")
 				a.sleep(idle)
-				holders := a.holders(a.source)
-				spared := slices.IndexFunc(holders, func(m *machine) bool { return slices.Contains(a.holders(api.CatalogShard), m) })
-				switchOff(slices.Delete(holders, max(spared, 0), max(spared, 0)+1)...)
+				switchOff(a.holders(a.source)[:2]...)
 				if idle == time.Minute && a.load.byEmail.definition.Unique {
 					a.page() // The login that wakes the index shard is not held for its leases, and goes to the source.
 				}

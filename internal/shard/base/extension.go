@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -23,17 +22,30 @@ const (
 
 // leaseEnd is the last end that the catalog has logged for this leader.
 type leaseEnd struct {
-	logged bool
+	// needed says that the table's leases may be extended, by its logged definition or by the view.
+	needed, logged bool
 	// It covers the grants from before askedAt, whose extensions have run out at overAt.
 	askedAt, overAt time.Duration
 	asking          bool
+}
+
+// followExtensions must be called at the election, before anything depends on leases, and at each tick.
+// The catalog extends nothing until it has logged a first end, which thus shows that every later leader will follow this rule.
+// After a restore the log may lack the definition again, but the view is then confirmed.
+func (ls *lessor) followExtensions() {
+	l, view := ls.leader, ls.leader.term.View()
+	listed := view.Shard(l.id)
+	ls.end.needed = ls.end.needed || l.table.GetExtendsLeases() || view.Table(listed.GetTable()).GetExtendsLeases()
+	if l.table.GetExtendsLeases() && listed != nil && listed.LeasesEnded == 0 && !ls.end.logged {
+		ls.askToEndLeases()
+	}
 }
 
 // marksUntil returns when every lease of an index shard will have run out, with its extensions.
 func (f *feed) marksUntil() time.Duration {
 	until := f.grantsUntil()
 	switch {
-	case f.lapsed:
+	case f.lapsed, !f.end.needed:
 		return until
 	case f.end.logged && until-leaseWait < f.end.askedAt:
 		return max(until, f.end.overAt)
@@ -51,6 +63,9 @@ func (ls *lessor) endExtensions(f *feed) {
 // allLeasesOver reports whether the leases of all earlier leaders have run out. It sees to it that they will.
 func (ls *lessor) allLeasesOver() bool {
 	now, grantsOverAt := ls.leader.term.Now(), ls.leader.electedAt+leaseWait
+	if !ls.end.needed {
+		return now >= grantsOverAt
+	}
 	if !ls.end.logged && now >= grantsOverAt-markTimeout {
 		ls.askToEndLeases()
 	}
@@ -64,17 +79,13 @@ func (ls *lessor) askToEndLeases() {
 	}
 	end.asking = true
 	ask, askedAt := &wire.CatalogRequest{Op: &wire.CatalogRequest_EndLeases{EndLeases: true}}, l.term.Now()
-	if !l.hasFormat6() {
-		// Nothing is extended at an earlier format, but only the catalog can tell that it is still at that.
-		ask.Op = &wire.CatalogRequest_Read{Read: l.term.View().Read()}
-	}
 	l.term.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: ask}}, endLeasesTimeout, func(reply *wire.Reply) {
 		answer := reply.GetCatalog()
-		if answer == nil || answer.Delta.GetFormat() >= version.Format6 {
+		if answer == nil {
 			l.term.After(endLeasesRetry, func() { end.asking = false })
 			return
 		}
-		*end = leaseEnd{logged: true, askedAt: askedAt, overAt: l.term.Now() + time.Duration(answer.ExtendedForMs)*time.Millisecond}
+		*end = leaseEnd{needed: true, logged: true, askedAt: askedAt, overAt: l.term.Now() + time.Duration(answer.ExtendedForMs)*time.Millisecond}
 		ls.lapses.dueAt = 0
 	})
 }

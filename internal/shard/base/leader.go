@@ -103,6 +103,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l.loader = loader{leader: l}
 	l.backfills = newBackfills(l)
 	l.expirer = expiry.New(term, l, m.options.Timers, m.options.CacheBytes)
+	l.lessor.followExtensions()
 	if m.state.Unreconciled {
 		l.beginReconciling()
 	}
@@ -180,6 +181,7 @@ func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisks.own = l.term.FullDisk()
 	l.pusher.sendAllGathered()
+	l.lessor.followExtensions()
 	l.resumeIfRebooted()
 	if l.reconciling != nil {
 		l.reconciling.tick()

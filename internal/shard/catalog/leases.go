@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -26,6 +27,20 @@ type leases struct {
 	endAt  time.Duration
 }
 
+// offerExtensions waits until the catalog has five replicas. A source needs the catalog to do without an index shard, and
+// with three, the two machines that take the index shard's majority might take the catalog's too.
+func (l *leader) offerExtensions(e *edit) {
+	s := l.ahead.Shard(api.CatalogShard)
+	if len(s.GetMembers())-len(s.GetJoining()) < api.MaxReplicas || s.WantedReplicas() < api.MaxReplicas || version.Lacks(e.format, version.Format6) {
+		return
+	}
+	for _, t := range l.ahead.Tables() {
+		if !t.ExtendsLeases && !t.Dropping {
+			e.table(t.Id).ExtendsLeases = true
+		}
+	}
+}
+
 // extendLeases must follow a barrier. It goes by the catalog as it will be, so that nothing is extended once its end is proposed.
 func (l *leader) extendLeases(r *shard.Request, ask *wire.ExtendLeases) {
 	view, reply := l.ahead, &wire.CatalogReply{}
@@ -40,7 +55,7 @@ func (l *leader) extendLeases(r *shard.Request, ask *wire.ExtendLeases) {
 		serving[at.Shard] = true
 	}
 	for i, source := range ask.Sources {
-		if may && serving[source] && view.Shard(source).GetLeasesEnded() <= ask.GrantedAfter[i] {
+		if ended := view.Shard(source).GetLeasesEnded(); may && serving[source] && ended != 0 && ended <= ask.GrantedAfter[i] {
 			l.leases.extendedAt[source] = l.term.Now()
 		} else {
 			reply.Unextended = append(reply.Unextended, source)

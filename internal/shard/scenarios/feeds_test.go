@@ -83,7 +83,7 @@ func TestWhileIndexingIsHeldBackNothingWrongIsSaid(t *testing.T) {
 	refusal := orders.list(cat.token()).gets(api.Error_NOT_CURRENT).reply.Error
 	s.expect(refusal.GetLagMs() >= 5000 && refusal.RetryAfterMs > 0, "the refusal is %v", refusal)
 
-	s.closeOrder("bob").succeedsWithoutItsPush()
+	s.closeOrder("bob").succeedsAtOnce()
 	lag := orders.list().shows().lag()
 	s.expect(lag >= s.Now()-since-moment && lag < s.Now()-since+time.Second, "lag is %v after %v", lag, s.Now()-since)
 

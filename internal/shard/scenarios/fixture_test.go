@@ -174,13 +174,6 @@ func (c *call) succeedsAtOnce() *call {
 	return c.succeeds()
 }
 
-// succeedsOnceLeasesAreEnded allows for an index shard whose grants have run out to miss one brief mark. It may have had an extension.
-func (c *call) succeedsOnceLeasesAreEnded() *call {
-	c.t.Helper()
-	c.Run(5 * shard.TickInterval)
-	return c.succeedsAtOnce()
-}
-
 // succeedsWithoutItsPush allows only for the ticks after which an invalidation is sent again, by a call.
 func (c *call) succeedsWithoutItsPush() *call {
 	c.t.Helper()

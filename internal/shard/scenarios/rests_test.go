@@ -56,7 +56,7 @@ func TestThePageThatWakesAnIndexWaitsForSourcesThatAreSlowButHealthy(t *testing.
 func TestARestingIndexTrustsNoRow(t *testing.T) {
 	s, orders := resting(t, openOrders())
 	s.Hold(of(orders.shard(), sent(func(r *wire.Request) bool { return !check(r) })))
-	s.closeOrder("ann").succeedsOnceLeasesAreEnded()
+	s.closeOrder("ann").succeedsAtOnce()
 	s.expect(orders.list().shows("bob").lag() >= 10*time.Second, "a page left the rest out of its lag")
 }
 

@@ -373,12 +373,6 @@ func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, don
 		}
 	}
 	e.After(timeout, func() { finish(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "the call timed out")}) })
-	if to == api.CatalogShard && callee == nil {
-		// The stage has no catalog. This one has extended no lease, and will extend none.
-		reply := &wire.CatalogReply{Unextended: req.GetCatalog().GetExtendLeases().GetSources()}
-		e.After(0, func() { finish(&wire.Reply{Result: &wire.Reply_Catalog{Catalog: reply}}) })
-		return
-	}
 	var send func()
 	respond := func(reply *wire.Reply) {
 		if reply.Error.GetCode() == api.Error_NOT_LEADER {

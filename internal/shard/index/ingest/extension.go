@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -28,7 +27,7 @@ type catalogVersion struct{ era, version uint64 }
 
 func (in *Ingester) catalogVersion() catalogVersion {
 	view := in.term.View()
-	if version.Lacks(view.Format, version.Format6) {
+	if !view.Table(in.state.Table.Id).GetExtendsLeases() {
 		return catalogVersion{}
 	}
 	return catalogVersion{view.History().CatalogEra(), view.Version}

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 )
 
@@ -49,6 +50,10 @@ func (d *Dispatcher) Load(ctx context.Context, load Load) (left [][]byte, _ erro
 	table, err := d.loadedTable(ctx, load.Table)
 	if err != nil {
 		return load.Records, err
+	}
+	// An older node would tell no version, and then keep the earlier records.
+	if refusal := version.Require(d.View().Format, version.Format6, "an import into an offline table"); refusal != nil && load.Replaces {
+		return load.Records, refusal
 	}
 	shards, err := rowsByShard(table, load.Records)
 	if err != nil {

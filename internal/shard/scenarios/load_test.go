@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -51,4 +52,24 @@ func TestAChildGetsWhatIsLoadedBehindItsCopy(t *testing.T) {
 	s.openTable()
 	s.partition("by_n", "ann").shows("ann")
 	s.partition("by_n", "bob").shows("bob")
+}
+
+func TestLoadsOfFormat5AndOf6GoTogether(t *testing.T) {
+	s := begin(t, withLocalIndex, offline)
+	home, ids := s.home("ann"), s.neighbours("ann", 2)
+	s.keepAtFormat5(home)
+	tables := s.Hold(func(step *shardtest.Step) bool {
+		var command wire.BaseCommand
+		if commits(home)(step) {
+			wire.MustDecode(&command, step.Command)
+		}
+		return command.Load.GetVersion() != 0
+	})
+	s.load(ids[0], 0, `"n":1`).succeeds()
+	s.load(ids[0], 0, `"n":2`).succeeds()
+	tables.Release()
+	home.View = nil
+	s.load(ids[0], 0, `"n":3`).succeeds()
+	s.load(ids[1], 0, `"n":1`).succeeds()
+	s.expect(s.rows() == 2 && home.Stored('x') == 2, "a record or its entry counts twice")
 }

@@ -39,11 +39,13 @@ type feed struct {
 	pushed       int     // bytes, since the last fetch
 	checkpoint   api.LSN
 	backlog      time.Duration // stays 0 until its index is ready, and promises a lag
-	heardAt      time.Duration // when it last fetched
-	behindSince  time.Duration // when an answer first left it more to fetch, or 0
-	unlogged     unlogged
-	fullDisk     *wire.FullDisk
-	fullUntil    time.Duration
+	// backloggedAt is when its backlog first passed slowAfter, in the present spell, and backlogSeenAt when it last did.
+	backloggedAt, backlogSeenAt time.Duration
+	heardAt                     time.Duration // when it last fetched
+	behindSince                 time.Duration // when an answer first left it more to fetch, or 0
+	unlogged                    unlogged
+	fullDisk                    *wire.FullDisk
+	fullUntil                   time.Duration
 	// spreads has, by value, the widths that this leader's changes have told it of.
 	spreads map[string]uint32
 	// heardWidths stands for the spreads that it last told of, so that it need not repeat them.
@@ -106,7 +108,7 @@ func (fd *feeder) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 		f.unlogged.logged(f.checkpoint, l.term.Now())
 	}
 	if b.State == api.Index_READY {
-		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
+		f.noteBacklog(time.Duration(fetch.BacklogMs)*time.Millisecond, l.term.Now())
 	}
 	f.heardAt, f.readRate = l.term.Now(), fetch.ReadRate
 }

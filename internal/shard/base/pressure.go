@@ -16,6 +16,11 @@ const (
 	slowAfter   = 100 * time.Millisecond
 	refuseAfter = 250 * time.Millisecond
 	refuseAll   = 750 * time.Millisecond
+	// A shard on a machine that has turned slow, or one that has just failed over, soon recovers by itself. So for the
+	// first of these times, a backlog under the second only slows writes. That still keeps the lag under 2 s.
+	graceTime, graceBacklog = 2 * time.Second, time.Second
+	// A spell of backlog has ended once there has been none for so long.
+	spellEndsAfter = 2 * time.Second
 	// A backlog is taken to last this long. A silent shard throttles nobody.
 	backlogTTL = 700 * time.Millisecond
 )
@@ -73,10 +78,24 @@ func largestEntryOf(c *wire.Commit) (bytes int) {
 	return bytes
 }
 
-// backlogOf returns what an index shard has lately told of its backlog.
+func (f *feed) noteBacklog(backlog, now time.Duration) {
+	f.backlog = backlog
+	if backlog <= slowAfter {
+		return
+	}
+	if f.backlogSeenAt == 0 || now-f.backlogSeenAt > spellEndsAfter {
+		f.backloggedAt = now
+	}
+	f.backlogSeenAt = now
+}
+
+// backlogOf returns what an index shard has lately told of its backlog, or less during its grace.
 func (t *throttle) backlogOf(f *feed) time.Duration {
 	if f == nil || f.backlog == 0 || t.leader.term.Now()-f.heardAt >= backlogTTL {
 		return 0
+	}
+	if f.backlog < graceBacklog && t.leader.term.Now()-f.backloggedAt < graceTime {
+		return min(f.backlog, refuseAfter)
 	}
 	return f.backlog
 }

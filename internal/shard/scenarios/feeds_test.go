@@ -230,6 +230,17 @@ func TestASlowIndexRefusesWritesBeforeItsLagPassesTwoSeconds(t *testing.T) {
 	s.open("ann", 1).succeedsAtOnce()
 }
 
+func TestAnIndexThatIsBrieflyBehindRefusesNoWrite(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.indexOptions.MaxChangesPerSecond = 100 })
+	s.ready(openOrders())
+	for range 2 {
+		for _, w := range s.flood(200, 700*time.Millisecond, func() {}) {
+			w.succeeds()
+		}
+		s.Run(5 * time.Second)
+	}
+}
+
 // The first draft throttled on lag, which one dead base shard raises without end.
 func TestADeadSourceThrottlesNobody(t *testing.T) {
 	s := begin(t)

@@ -9,7 +9,7 @@
 #define T    1     /* how long a lease lasts */
 #define WAIT 2     /* how long a leader waits for one to run out */
 #define NONE 9
-#define MAX  4     /* versions of the catalog */
+#define MAX  3     /* versions of the catalog */
 #define less(t) t = (t > 0 && t != NONE -> t - 1 : t)
 #define max(a, b) ((a) > (b) -> (a) : (b))
 

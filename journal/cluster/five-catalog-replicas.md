@@ -9,6 +9,9 @@ Nodes that are away count, or an outage would shrink the catalog. An operator's 
 We first thought of simply storing 5. But that number refuses drains, keeps dead nodes from retiring, and makes a pool of index nodes need five
 machines. So a flag marks it as a default, which none of those heed.
 
+One earlier reproduction, of a last copy that missed a move, needs a table apart from the catalog among seven nodes, and could no longer be staged.
+A copy that first sets three replicas passes, with its control. Nobody else has checked that copy yet.
+
 **Retiring.** A node that has been away for an hour, and holds nothing, is drained for good. The argument is that of
 [a given-up node](../bugs/bug-given-up-empty-node-is-awaited.md), which `dark.pml -DRETIRED` checks: snapshots from before the retirement await
 it, and it takes no replica after that. It is not given up, so a revocation still names it, and a shard that was set back still asks it as a former holder.

@@ -28,4 +28,4 @@ right to extensions. The model holds either way, since the index shard has all o
 
 **What is left.** An index leader that is elected during the stall has nothing to extend. If its predecessor died with the source, that cannot be
 helped: acknowledged closes were only in the memory of one and the logs of the other. Otherwise the predecessor could log that it has no marks, and
-acknowledge none until it has logged the opposite. That is not built. The login that wakes a resting unique index goes to the source, and fails.
+acknowledge none until it has logged the opposite. That is not built. Instead such a leader makes no hand-over for balance or preference. The login that wakes a resting unique index goes to the source, and fails.

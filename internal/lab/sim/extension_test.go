@@ -88,6 +88,27 @@ func TestPagesGoOnBesideAStalledSource(t *testing.T) {
 	}
 }
 
+func TestAnIndexLeaderKeepsItsLeadBesideAStalledSource(t *testing.T) {
+	forEachKindOfIndex(t, func(_ *testing.T, a oneAccount) {
+		a.signsUp(a.id, "old")
+		preferred := a.truths[a.shard].leader().machine
+		preferred.crash(false)
+		a.sleep(4 * time.Second)
+		a.silenced = a.source
+		a.sleep(4 * time.Second)
+		preferred.boot()
+		for range 30 {
+			a.sleep(500 * time.Millisecond)
+			// The lag may be unknown, since the clock of a process that started later cannot time the source's last proof.
+			if page := a.page(); len(page.GetRecords()) != 1 {
+				a.fail("once the preferred leader is back the page is %v", page)
+			}
+		}
+		a.silenced = 0
+		a.await("the hand-over", func() bool { return a.truths[a.shard].leader() == preferred.process })
+	})
+}
+
 func TestASourceThatIsOnlyCutOffEndsItsLeasesBeforeItCommits(t *testing.T) {
 	forEachKindOfIndex(t, func(_ *testing.T, a oneAccount) {
 		a.signsUp(a.id, "old")

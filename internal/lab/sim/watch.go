@@ -344,6 +344,11 @@ func (l watchedLeader) Idle() bool {
 	return may && idler.Idle()
 }
 
+func (l watchedLeader) Pinned() bool {
+	pinner, may := l.Leader.(shard.Pinner)
+	return may && pinner.Pinned()
+}
+
 func (l watchedLeader) Serve(req *shard.Request) {
 	if req.CallerChecks {
 		l.process.stats.CallerChecked++

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/leadership"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 )
 
@@ -59,6 +60,9 @@ func (t *term) steer(now time.Duration, s leadership.Shard, successors iter.Seq[
 	}
 	// An operator may have chosen the leader of a shard in dispute. A new leader would have to compare all of a snapshot that has been sent.
 	s.Pinned = s.Pinned || !t.load.recent.Known() || r.applied.Consistency.GetNoMajority() || !t.snapshots.Idle()
+	if leader, may := t.leader.(shard.Pinner); may && leader.Pinned() {
+		s.Pinned = true
+	}
 	s.Voters, placed = set.candidates[:0], true
 	for v := range successors {
 		voter := leadership.Voter{Member: v, Room: set.RoomAt(v.Node, r.shard), Preferred: t.prefers(plan, v.Node, now)}

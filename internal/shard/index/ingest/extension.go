@@ -19,6 +19,8 @@ const (
 	extendAfter   = 2 * refreshInterval
 	extendEvery   = refreshInterval / 2
 	extendTimeout = time.Second
+	// sourceStalledAfter outlasts an election, and the late refreshes of a busy node, which had better hand over.
+	sourceStalledAfter = 3 * time.Second
 )
 
 // catalogVersion places a grant in the catalog's history. An end that is logged after the grant has a later version.
@@ -51,7 +53,12 @@ type extension struct {
 type extending struct {
 	asking bool
 	askAt  time.Duration
+	// stalledUntil is when the last extension ends of a source that has been silent for sourceStalledAfter.
+	stalledUntil time.Duration
 }
+
+// BesideStalledSource reports whether pages depend on extensions, which the next leader would not get.
+func (in *Ingester) BesideStalledSource() bool { return in.term.Now() < in.extending.stalledUntil }
 
 func (in *Ingester) tickExtensions(now time.Duration) {
 	x := &in.extending
@@ -105,6 +112,9 @@ func (in *Ingester) extendLeases() {
 				p.grantedAfter = catalogVersion{}
 			case sent.Monotonic > p.granted.Monotonic:
 				p.granted, in.overallOutdated = sent, true
+				if sent.Monotonic-p.current.Monotonic >= sourceStalledAfter {
+					in.extending.stalledUntil = sent.Monotonic + wire.SourceLeaseTime
+				}
 			}
 		}
 	})

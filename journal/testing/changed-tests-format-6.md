@@ -13,3 +13,5 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | `TestEveryPromiseHoldsThroughAnUpgrade` | It failed one run in three, since the checker read paths as format 6 does while the cluster was at 4 or 5. Its tables now draw nothing that the formats read differently. | **Slightly looser.** A list at an outer name, and a `SET` of an outer name, were drawn across an upgrade before. Other runs still draw them. To be as strict, the checker must accept either reading until the format has risen. |
 | The simulation's check that an orphaned child's parents are kept | Seed 485 failed: the child had itself been merged into a shard that had every record, so its parents were rightly deleted. The check now asks about the shards that hold the child's hashes at that time. | Its planted bug is still caught by schedules (seed 3812). Not yet read by anyone else. |
 | `TestAJointGroupGoesBackToItsOldVoters` | It noted the term of the last removal, which on one seed was that of a later move. It now notes the first, and still catches its planted bug. | Not yet reviewed |
+| The simulation's demand that records expire on time | Seed 638 failed: two clocks of three jumped by hours, and then every node restarted. The ceiling on the time is logged once a minute, so deleting was late, as it is meant to be. The demand is now dropped if several clocks have jumped and the status asks for `accept-time`. | Looser in that case, in which the fix for jumping clocks changed the promise. Not yet read by anyone else. |
+| The simulation's comparison of replicas | Seed 3407 timed out while it still advanced. Its wait now begins again after each hundred equal spans. | It still fails a comparison that stalls. Its time is now bounded by the shard's size, and not by one wait. |

@@ -2,13 +2,10 @@ package sim
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Every clock jumps ahead, while the catalog's machines restart in turn or the power fails. No record may expire,
@@ -65,13 +62,4 @@ func (s *sessions) restartCatalogInTurn() {
 		s.sleep(3 * time.Second)
 		m.keepDown(s.upTo(2*time.Second), false)
 	}
-}
-
-func (s *sessions) waitsForOperator() bool {
-	status := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
-	reply, err := s.ask(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: status}})
-	if err != nil {
-		s.fail("there is no status: %v", err)
-	}
-	return slices.ContainsFunc(reply.GetCatalog().GetStatus().GetNotes(), func(note string) bool { return strings.Contains(note, "accept-time") })
 }

@@ -2,7 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 )
@@ -103,4 +107,21 @@ func (m *machine) jumpClockBy(by time.Duration) {
 			m.expiry.Early = max(m.expiry.Early, other.wallError)
 		}
 	}
+}
+
+// excuseLateExpiry is for a cluster whose clocks have jumped ahead together. Once all its nodes have restarted, nothing
+// shows how much time has passed since the ceiling was logged. Deleting may then be late, if the status says so.
+func (w *world) excuseLateExpiry() {
+	if w.err == nil && w.expiry != nil && len(w.jumped) > 1 && w.newClient("timekeeper").waitsForOperator() {
+		w.expiry.Late = 0
+	}
+}
+
+func (c *client) waitsForOperator() bool {
+	status := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
+	reply, err := c.ask(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: status}})
+	if err != nil {
+		c.fail("there is no status: %v", err)
+	}
+	return slices.ContainsFunc(reply.GetCatalog().GetStatus().GetNotes(), func(note string) bool { return strings.Contains(note, "accept-time") })
 }

@@ -63,3 +63,18 @@ and two elections in the second run. Six later runs, on a busier machine, served
 
 The script in which a replica is copied at 1 MB/s while its shard is written at 4 failed once in 11 runs after these changes, and in none of 10 before. Eight other scripts shared its four CPUs, and its logs were not kept.
 The copy started again six times, and writes were refused for about 20 s in all. That fits a paced try which ended at one stall of 3 s, and was followed by its [rest of two minutes](../bugs/bug-53-slow-rebuilds.md).
+
+## The worst hour
+
+`bench worst-hour --duration 50s --audit=false` on a quiet machine with 32 cores, at 848fe01f, which has the patience and the new policy for leaders. One run each, with that commit's switches.
+
+| The pace of builds | Failed calls | Build, rows a second | Writes' p99 meanwhile, ms | Lookup p99 after the slowness begins, ms |
+|---|--:|--:|--:|--:|
+| As it was (the host was somewhat short of CPU) | 0.0027% | 84,000 | 57 | 122 |
+| At least half of a lane | 0.0053% | 183,000 | 46 | 91 |
+| Both limits twice as high | 0.0094% | 291,000 | 35 | 108 |
+
+- **No lane refused a call any more.** The failures were writes refused for `index_behind`, while the slow node still led index shards and just after the cut. So in its first two seconds behind, an index shard's backlog of under a second only slows writes.
+- **The build waited for its destinations,** for 1 to 1.6 s after each chunk. Every source waits for the slowest of 32, and some lane was always just over its limit, since calm requests took 2.4 ms of the 3 allowed.
+  At full pace they took 3.0 to 3.7 ms. So the limits are now 6 ms for requests and 1.2 ms for the lane's queue. We kept the factor of 1.5 over the calm figures, which the trial had doubled too.
+- **Lookups are slower than in the baseline while the slow node still leads,** where they had 9 to 13 ms.

@@ -285,3 +285,45 @@ func (w *signUps) copyIndexThatIsHeldUp() map[*machine]*disk {
 	}
 	return w.copyDisks(w.index)
 }
+
+// The index and two replicas of a split's parent return on snapshots from before a sign-up, which the third has missed.
+// Only the children still have the record, and no change log has its value.
+func TestNoLoginIsDeniedWhoseRecordOnlyAChildHasKept(t *testing.T) {
+	t.Parallel()
+	w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.aim = aimAt(fleetSize) })}
+	w.load = newWorkload(w.world)
+	w.load.byEmail.definition.Shards = 1
+	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 1}}
+	w.operator.alter(&api.AlterRequest{Change: create}, func() { w.load.createIndex(w.load.byEmail) })
+	w.await("the table", func() bool { return w.altering == 0 })
+	w.rest()
+	w.table = w.view.TableNamed(users)
+	parent, index := w.table.Ranges[0].Shard, w.table.Indexes[0].Ranges[0].Shard
+	step := func() *api.ReshardStep { return topology.ParentIn(w.view.TableNamed(users), parent) }
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: users, Shards: 2}}}, nil)
+	w.await("the step", func() bool { return step() != nil })
+	w.sleep(100 * time.Millisecond)
+
+	holders, children := w.holders(parent), step().Children
+	at := slices.IndexFunc(holders, func(m *machine) bool { return m != w.truths[parent].leader().machine })
+	holders[at].parted = parent
+	snapshots := w.copyDisks(slices.Concat(w.holders(index), holders[:at], holders[at+1:]))
+	if !w.signsUp(0, "ada") {
+		w.fail("the sign-up fails")
+	}
+	w.await("the children to serve", func() bool {
+		serves := func(r *wire.Report) bool { return topology.Has(children, r.Shard) && r.Base.GetTableVersion() != 0 }
+		return len(slices.DeleteFunc(w.reports(), func(r *wire.Report) bool { return !serves(r) })) >= len(children)
+	})
+	w.sleep(20 * time.Millisecond)
+	w.putBack(snapshots)
+	w.bootAll(snapshots)
+	w.sleep(5 * time.Second)
+
+	login := &api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": "ada"}.Encode()}
+	c := w.newClient("client")
+	c.timeout = 2 * time.Second
+	if reply, err := c.ask(index, &wire.Request{Op: &wire.Request_Query{Query: login}}); err == nil && len(reply.GetQuery().GetRecords()) == 0 {
+		w.fail("the login is denied")
+	}
+}

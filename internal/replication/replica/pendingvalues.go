@@ -37,6 +37,7 @@ func (r *replica) listPending(req *shard.Request) {
 	if !known || pendingValues == nil || pendingValues.MoreAfter != 0 && version.Lacks(r.set.View().Format, version.Format5) {
 		return
 	}
+	version.Strip(r.set.View().Format, pendingValues)
 	pendingValues.Inquest, pendingValues.Values, pendingValues.Dark = req.GetListPending().Inquest, append(pendingValues.Values, unlogged...), dark
 	env{r: r}.Tell(req.From, &wire.Request{Op: &wire.Request_PendingValues{PendingValues: pendingValues}})
 }

@@ -32,6 +32,9 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 		said.MoreAfter = feed.Through
 		return said
 	}
+	if len(q.Children) > 0 {
+		m.accountForCopies(said, q)
+	}
 	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
 		list(branch.Change.Mutations)
 	}
@@ -50,6 +53,7 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 			continue
 		}
 		if c.Fill != nil { // A child takes the oldest of its parents' last definitions.
+			said.Copied = appendParent(said.Copied, c.Fill.GetTo())
 			if last := c.Fill.GetTo().GetFinal().GetTable(); last != nil && (version == 0 || last.Version < version) {
 				knowsBuild, version = kept(topology.Build(last, q.Build)), last.Version
 			}
@@ -70,6 +74,28 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 		return nil
 	}
 	return said
+}
+
+// accountForCopies has a child say how much it has copied of its parents, and a parent how far its list reaches.
+func (m *machine) accountForCopies(said *wire.PendingValues, q *wire.ListPending) {
+	if !topology.Has(q.Children, m.id) {
+		said.Listed = (&wire.Ancestor{Shard: m.id, Eras: m.timelines.Eras, Last: m.state.Lsn}).CloneVT()
+		return
+	}
+	for _, a := range m.timelines.Ancestors {
+		said.Copied = append(said.Copied, a.CloneVT())
+	}
+	for _, c := range m.state.Copies {
+		said.Copied = appendParent(said.Copied, c)
+	}
+}
+
+// appendParent adds a parent that a child has copied to its end. Until then, a parent that is rolled back has the child begin again.
+func appendParent(copied []*wire.Ancestor, c *wire.Copy) []*wire.Ancestor {
+	if parent := wire.FindAncestor(c.GetFinal().GetAncestors(), c.GetParent()); parent != nil {
+		copied = append(copied, parent.CloneVT())
+	}
+	return copied
 }
 
 // listAttempts answers at once with the values that the attempts under way have claimed at the asking index shard.

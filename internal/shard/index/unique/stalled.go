@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -25,6 +26,9 @@ import (
 //
 // A source that stalls at its cutover keeps this shard from following that. Its children may have served all the same,
 // before this shard was rolled back. So all replicas of that step's parents and children report pending values, stalled or not.
+// A child lists only its own changes, and leaves the rest to its parents. But those may have been rolled back too, and have lost
+// a change that it has copied. So the shard also waits until it, or a parent's report, has each parent's last change.
+// model/pendingvalues_split.pml checks that.
 
 // askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
 const askInterval = 500 * time.Millisecond
@@ -43,6 +47,9 @@ type inquest struct {
 	heard map[shard.Address]api.LSN
 	// steps has the cutovers that the catalog has made while the inquest was open. Their children count as sources.
 	steps []*api.ReshardStep
+	// copied has the last change of each source that a child has reported, and listed how far the parents' own reports reach.
+	copied map[token.Position]bool
+	listed map[shard.Address]*wire.Ancestor
 }
 
 // MayLack reports whether the shard may have forgotten a holder of a value.
@@ -51,7 +58,21 @@ func (w *Witness) MayLack(value []byte) bool {
 		return false
 	}
 	q := w.inquest
-	return q == nil || q.open == nil || len(q.open) > 0 || q.unsettled[string(value)] || w.term.MayHaveForgotten(q.vector)
+	return q == nil || q.open == nil || len(q.open) > 0 || q.unsettled[string(value)] || w.term.MayHaveForgotten(q.vector) || w.lacksCopied(q)
+}
+
+// lacksCopied reports whether a child has copied a change that neither this shard nor any report accounts for.
+func (w *Witness) lacksCopied(q *inquest) bool {
+	for at := range q.copied {
+		accounted := w.state.Reflects([]token.Position{at})
+		for _, parent := range q.listed {
+			accounted = accounted || parent.Shard == at.Shard && parent.Has(at.Era, at.LSN)
+		}
+		if !accounted {
+			return true
+		}
+	}
+	return false
 }
 
 // tickInquest asks the replicas of each source that is not accounted for.
@@ -146,6 +167,7 @@ func sameRanges(a, b []*api.Range) bool { return slices.EqualFunc(a, b, (*api.Ra
 // openInquest accounts for each source that has a leader by the first two steps of witness.go.
 func (w *Witness) openInquest(q *inquest) {
 	q.open, q.unsettled, q.heard = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}, map[shard.Address]api.LSN{}
+	q.copied, q.listed = map[token.Position]bool{}, map[shard.Address]*wire.Ancestor{}
 	for _, source := range q.ranges {
 		q.open[source.Shard] = map[api.NodeID]bool{}
 		w.awaitIntents(source.Shard, true, func(undecided *wire.PendingValues) {
@@ -180,6 +202,14 @@ func (w *Witness) Hear(from shard.Address, pendingValues *wire.PendingValues) {
 			w.ask(q, from)
 		}
 		return
+	}
+	for _, parent := range pendingValues.Copied {
+		if topology.Has(q.ranges, parent.Shard) {
+			q.copied[token.Position{Table: w.state.Table.Id, Shard: parent.Shard, Era: wire.ShardEraOf(parent.Eras, parent.Last), LSN: parent.Last}] = true
+		}
+	}
+	if pendingValues.Listed != nil {
+		q.listed[from] = pendingValues.Listed.CloneVT()
 	}
 	said := q.open[from.Shard]
 	said[from.Node] = true

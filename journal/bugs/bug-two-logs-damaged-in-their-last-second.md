@@ -11,6 +11,9 @@ lost something, so it doubts them all. Two such nodes leave no majority.
 
 **Fix.** None was tried, since it was found too late. The wait is safe, and to end it would let doubtful disks go on.
 
+A second reading found no rule of recovery that would do. Each gap may hide the same entry of an idle shard, which those two had committed while the third lagged.
+The log would have to say more: each frame could name the replicas that the frames before it had touched.
+
 **Test.** `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves` is the expected failure. It also demands that the same damage
 mends itself after a quiet spell. Of six crashes 200 ms apart, four stopped the shard. The two that did not were a second apart,
 which fits the cause.

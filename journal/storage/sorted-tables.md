@@ -45,3 +45,16 @@ Figures here are single runs with 3 million rows, on four CPUs that three nodes 
   Chunks now double up to eightfold while neither the source's lane nor any destination's has clients, and while they are quick and memory is ample.
 - **A split's children** get records as a table. Results and undo records still come as rows, since their keys change on the way.
 - **A snapshot's blocks** were such tables already, and now share the code. Two goroutines compress them, so the sender's one thread is the limit.
+
+Chunks at first grew also beside a strained follower, which a test of the simulation caught.
+
+`bench/bulk.sh` with only a million rows in 270 shards, on those CPUs, once: an offline import with both indexes made 86,000 rows a second for 27 µs each,
+and an ordinary one 32,000 for 89. So few rows mostly pay for the first, small chunks of each shard.
+
+## What is left
+
+- **One shard takes one load at a time,** so a table of one shard loads only 88,000 rows a second there, against 64,000 before. Tables whose keys lie apart could overlap.
+- **The log is two thirds of the bytes that a load writes,** before compactions. On one disk that alone rules out a million rows a second.
+- **A flush's table begins with its space's position,** so it overlaps all earlier ones, and loaded rows are compacted at least once.
+- **Nodes do not read a bucket themselves.** The command costs about 2 µs a row and is not yet the limit. A node would need the bucket's credentials, a rule for
+  which addresses an admin may send it to, and the backup's later changes to lay over each file.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -20,6 +19,8 @@ const (
 	extendAfter   = 2 * refreshInterval
 	extendEvery   = refreshInterval / 2
 	extendTimeout = time.Second
+	// sourceStalledAfter outlasts an election, and the late refreshes of a busy node, which had better hand over.
+	sourceStalledAfter = 3 * time.Second
 )
 
 // catalogVersion places a grant in the catalog's history. An end that is logged after the grant has a later version.
@@ -28,7 +29,7 @@ type catalogVersion struct{ era, version uint64 }
 
 func (in *Ingester) catalogVersion() catalogVersion {
 	view := in.term.View()
-	if version.Lacks(view.Format, version.Format6) {
+	if !view.Table(in.state.Table.Id).GetExtendsLeases() {
 		return catalogVersion{}
 	}
 	return catalogVersion{view.History().CatalogEra(), view.Version}
@@ -52,7 +53,12 @@ type extension struct {
 type extending struct {
 	asking bool
 	askAt  time.Duration
+	// stalledUntil is when the last extension ends of a source that has been silent for sourceStalledAfter.
+	stalledUntil time.Duration
 }
+
+// BesideStalledSource reports whether pages depend on extensions, which the next leader would not get.
+func (in *Ingester) BesideStalledSource() bool { return in.term.Now() < in.extending.stalledUntil }
 
 func (in *Ingester) tickExtensions(now time.Duration) {
 	x := &in.extending
@@ -106,6 +112,9 @@ func (in *Ingester) extendLeases() {
 				p.grantedAfter = catalogVersion{}
 			case sent.Monotonic > p.granted.Monotonic:
 				p.granted, in.overallOutdated = sent, true
+				if sent.Monotonic-p.current.Monotonic >= sourceStalledAfter {
+					in.extending.stalledUntil = sent.Monotonic + wire.SourceLeaseTime
+				}
 			}
 		}
 	})

@@ -51,6 +51,23 @@ Chunks at first grew also beside a strained follower, which a test of the simula
 `bench/bulk.sh` with only a million rows in 270 shards, on those CPUs, once: an offline import with both indexes made 86,000 rows a second for 27 µs each,
 and an ordinary one 32,000 for 89. So few rows mostly pay for the first, small chunks of each shard.
 
+## On 32 cores
+
+A quiet machine, with 21 CPUs for three nodes and 11 for the command. The rows, shards and indexes are those of `bench/bulk.sh`, but only 8 million rows. 8770a6f1 and
+8ecc4c40 ran in turn, three times each. The later one also has the new scheduler, and the log's single sync, so the gains are not these changes' alone.
+
+| Thousand rows a second (µs of the nodes' CPU) | Before | After | Target |
+|---|--:|--:|--:|
+| Restore, with both indexes | 187, 208, 212 (29 to 36) | 237, 234, 233 (25 to 27) | 1,000 |
+| A third index, on the idle cluster | 944, 768, 779 (9.7 to 11.2) | 1,492, 1,126, 1,320 (7.4 to 9.0) | 3,000 |
+| Offline import, before its indexes | | 393, 294, 338 (9.0 to 9.2) | |
+| Both indexes, straight after that | | 466, 461, 540 (16 to 18) | |
+| Together | 91, in an earlier run of 20 million | 212, 178, 206 | 800 |
+
+**Every target is missed,** and the restore gained only an eighth. We had guessed that larger loads would fill the idle cores, but about six of 21 are busy, as before. The import
+is no quicker there than a restore on four CPUs here, and two builds after a load take over twice as long as one does later. Both point to the disk and to the engine's backlog, but we
+did not measure either. Moving a large replica was not timed.
+
 ## What is left
 
 - **One shard takes one load at a time,** so a table of one shard loads only 88,000 rows a second there, against 64,000 before. Tables whose keys lie apart could overlap.

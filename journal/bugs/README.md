@@ -285,7 +285,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A client stalled calls for 400 ms after a partition](bug-swallowed-connection.md)
 - [Three faults in a table that is made again (one is partly open)](bug-tables-that-are-made-again.md)
 - [A stalled shard gave no testimony soon after a change of its table](bug-testimony-after-a-new-definition.md)
-- [bug-child-keeps-a-value-that-its-parent-lost](bug-child-keeps-a-value-that-its-parent-lost.md): two accounts got one email after a rollback across a split.
+- [Two accounts got one email after a rollback across a split](bug-child-keeps-a-value-that-its-parent-lost.md)
 - [A rest that was shown as lag](bug-a-rest-shown-as-lag.md)
 - [A hand-over that was shown as unknown lag](bug-a-hand-over-shown-as-unknown-lag.md), and an import that gave up while it made progress
 - [`./test.sh` failed on a fresh machine](bug-tests-need-spin.md)

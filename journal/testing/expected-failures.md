@@ -70,7 +70,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
-| Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores |
+| Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores. The reads that it counts are nearly all those of a check in `applyClaim` that releases lack, so it does not show the build's own. |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |

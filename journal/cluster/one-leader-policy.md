@@ -41,3 +41,11 @@ So the catalog proposes, and begins no hand-over. `liveness` keeps its signs, bu
 - We meant to stop a node from refusing while it looked slow. [Admission's patience](one-scheduler.md) came first, and does that.
 
 The shard that slows every leader now moves twice at most, at both delays. Reads are timed only to a tick, so quicker ones count only once they queue.
+
+## Not measured, and what is known to be left
+
+- **There is no comparison on a quiet machine.** The figures above are simulated. One run of nine nodes on four shared CPUs, with the quicker failover alone, had pages of up to 2 s after the cut, but its floor's p99 was 823 ms there.
+  `bench failover` and `bench slow` were not run.
+- **The worst hour's slow stage got worse.** With this policy and admission's patience together, three runs of 50 s had a lookup p99 of 91 to 122 ms there, against 9 to 13, and no `lane_busy` refusals. Neither change was run alone.
+  Our guess is that the slow node now queues what it used to refuse, until it has handed over. Its ticks come seldom then, and the usual delay counts ticks and not time. To try: shed at once after three ticks of over 50 ms.
+- **During the cut the slow node is in every barrier** of its copyset, which held the p99 at 20 ms in the run on four CPUs. No choice of leader helps there.

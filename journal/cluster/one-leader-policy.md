@@ -45,6 +45,7 @@ The shard that slows every leader now moves twice at most, at both delays. Reads
 ## Not measured, and what is known to be left
 
 - **There is no comparison on a quiet machine.** The figures above are simulated. One run of nine nodes on four shared CPUs, with the quicker failover alone, had pages of up to 2 s after the cut, but its floor's p99 was 823 ms there.
+  One with both changes had a lookup p99 of 307 ms after the cut and a slowest page of 782 ms, against 264 and 946 before. Its floor was 7 to 56 ms, against 3 to 8. So the cut's tail is not shown to be mended.
   `bench failover` and `bench slow` were not run.
 - **The worst hour's slow stage got worse.** With this policy and admission's patience together, three runs of 50 s had a lookup p99 of 91 to 122 ms there, against 9 to 13, and no `lane_busy` refusals. Neither change was run alone.
   Our guess is that the slow node now queues what it used to refuse, until it has handed over. Its ticks come seldom then, and the usual delay counts ticks and not time. To try: shed at once after three ticks of over 50 ms.

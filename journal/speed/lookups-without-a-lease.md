@@ -15,7 +15,21 @@ The [method](../storage/one-sync.md#what-it-gave) is that of the runs of one syn
 | The client asks | 0.35, 0.35, 0.37 | 0.9, 1.3, 1.1 | 1.2, 1.4, 1.2 | 509, 519, 531 |
 | The round, with a slow network between the nodes | 1.9, 1.9, 1.9 | 3.1, 3.7, 3.4 | 1.0, 1.1, 1.0 | 519, 533, 542 |
 
-On one machine the round costs 0.16 ms of the median, and little of the tail. Between zones it costs a whole round trip.
+At that rate the round costs 0.16 ms of the median, and little of the tail. Between zones it costs a whole round trip.
+
+42013cb7 has two more switches, both safe. One sends a follower's answers before its lane's turn, where they may wait for a slice of that. The other shortens a loop's nap while its round is out.
+These runs took 7 s each. A star marks one in which the host withheld over 1% of the CPU.
+
+| At 100,000 a second | Login, median | Slower lookup's p99 | The floor's p99 | Nodes' µs |
+|---|--:|--:|--:|--:|
+| The round | 1.2\*, 1.1, 1.3\* | 3.6\*, 2.6, 3.5\* | 2.0\*, 1.3, 3.0\* | 151\*, 144, 145\* |
+| Answers sent first | 1.1, 1.1, 1.1 | 2.6, 2.5, 2.6 | 1.6, 1.2, 1.4 | 144, 144, 146 |
+| That, and shorter naps | 1.0, 1.1, 1.1 | 2.5, 2.9, 2.9 | 1.4, 1.7, 1.3 | 144, 146, 146 |
+| The client asks | 0.62, 0.71\*, 0.62 | 2.0, 2.7\*, 2.1 | 2.1, 3.6\*, 1.9 | 144, 146\*, 145 |
+| No round | 0.54\*, 0.46, 0.51 | 2.5\*, 1.5, 1.8 | 4.0\*, 1.3, 1.6 | 132\*, 134, 136 |
+
+So under load the round costs 0.6 ms of the median, **1 ms of the p99,** and 10 µs an operation. That is still to be won back. We had expected the two safe changes to halve it. They gained nothing that we could see, and were left out.
+The client's asking gets half of the p99 back at best, and raises the floor, since the generator then has more to do.
 
 ## Why neither rival was built
 
@@ -23,7 +37,7 @@ These are arguments, and no runs.
 
 **The caller asks the followers** ([7089f1b](leader-leases.md#the-rival-the-client-asks)). That shows that the leader led when the call began, which is enough for a login. But a page's barrier must come *after* its reading,
 since it may show a hidden change that has arrived meanwhile ([how the model found that](../indexes/invalidation.md#what-we-got-wrong)). So a page of a value with an unacknowledged invalidation would still need a round.
-With 1 ms between nodes we reckon that to be 4% of the pages at 12,000 a second, and more at higher rates. The median would gain, and the pages' p99 would not.
+With 1 ms between nodes we reckon that to be 4% of the pages at 12,000 a second, and more at higher rates. The median would gain, and the pages' p99 would not. The bound above leaves that out.
 The client would also have to time source leases and lag, in code that the simulation does not run.
 
 **A lease that the caller's clock must confirm.**

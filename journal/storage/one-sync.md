@@ -63,6 +63,17 @@ Slow syncs are made by `strace`, which adds 0.7 ms and its own time to each `fda
 
 So one sync takes a third off a write where syncs are slow, for a tenth more CPU, since the disk then takes more commits. On a quick disk it takes off a tenth.
 
+Self-clocked groups were then confined to quick commits and light loads. With that (42013cb7), runs of 7 s gave these. A star marks one in which the host withheld over 1% of the CPU.
+
+| | | Create, median | Create, p99 | Sign-up, p99 | Slower lookup's p99 | Nodes' µs |
+|---|---|--:|--:|--:|--:|--:|
+| A slow network, at 12,000 | Neither | 4.5\*, 4.4, 4.3 | 6.8\*, 6.4, 6.2 | 14\*, 13, 13 | 3.3\*, 3.2, 3.1 | 541\*, 538, 528 |
+| | Both | 4.0, 4.2, 4.1 | 5.9, 6.2, 6.0 | 12, 13, 12 | 3.2, 3.3, 3.2 | 567, 572, 574 |
+| At 100,000 | Neither | 5.8\*, 4.0, 4.3 | 35\*, 8.6, 11 | 63\*, 22, 25 | 9.1\*, 2.4, 2.8 | 159\*, 142, 142 |
+| | Both | 4.6\*, 3.8, 4.8\* | 13\*, 8.7, 16\* | 30\*, 22, 32\* | 3.6\*, 2.6, 3.5\* | 151\*, 144, 145\* |
+
+Under a heavy load they gain nothing that these runs can show, and cost about 2 µs.
+
 A node that can still go back made 412 syncs for 200 writes, where the last release made 410. That release then started on its directory after a power cut, and took it for its own.
 
 ## A new segment

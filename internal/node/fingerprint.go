@@ -60,7 +60,7 @@ func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
 			"the directory therefore counts as a copy after each reboot")
 	}
-	if n.beforeFormat6() { // An earlier release would look for a reserved block in the segment that is noted.
+	if n.beforeFormat6() { // The last release would look for a watermark in the segment that is noted, which a copy lacks.
 		return fingerprint.ForgetSegment(dir)
 	}
 	return nil
@@ -79,42 +79,47 @@ func (n *node) noteOriginal() {
 
 func (n *node) beforeFormat6() bool { return n.savedFormat.Load() < version.Format6 }
 
-// logClock is the clock for the log's deadlines. It gives the zero time while the log can have none.
+// logClock returns the clock for the log's deadlines, or nil if the log can have none.
 func (n *node) logClock() func() time.Time {
-	datesChanges := fingerprint.DatesChanges(n.dataDir.LogDir())
-	if !datesChanges && !n.fingerprint.Blind() {
+	if fingerprint.DatesChanges(n.dataDir.LogDir()) {
+		return time.Now
+	}
+	if !n.fingerprint.Blind() {
 		n.Log.Warn("this file system may not date changes by this machine's clock, so each commit takes three more syncs")
 	}
-	return func() time.Time {
-		if !datesChanges || n.beforeFormat6() {
-			return time.Time{}
-		}
-		return time.Now()
-	}
+	return nil
 }
 
 // guardAgainstRestores keeps the log from confirming a write that a restore in place could take back unnoticed.
 // Until the log has both deadlines and a note of its segment, only a new fingerprint at every sync ensures that.
-func (n *node) guardAgainstRestores(logs *raftlog.Store, clock func() time.Time) {
+func (n *node) guardAgainstRestores(logs *raftlog.Store, dated bool) {
 	var noted uint32
-	dated := !clock().IsZero()
 	logs.OnSync(func(durable uint64) {
 		segment := raftlog.SegmentOf(durable)
 		if segment == noted || n.fingerprint.Blind() { // One blind fingerprint is like another.
 			return
 		}
 		if dated {
-			err := fingerprint.NoteSegment(logs.SegmentPath(segment))
+			err := n.noteSegment(logs.SegmentPath(segment))
 			if err == nil || errors.Is(err, fs.ErrNotExist) { // A test keeps the log on another file system.
 				noted = segment
 			}
 		}
-		dated = !clock().IsZero() // If the format has just risen, only the next frame is sure to have a deadline.
 		// A snapshot from before the note must not fit either. The next sync tries again, and keepFingerprintFresh logs a failure.
 		if n.fingerprint.Renew() != nil {
 			noted = 0
 		}
 	})
+}
+
+// noteSegment also leaves what the last release would look for, while the node can still go back to that.
+func (n *node) noteSegment(path string) error {
+	if n.beforeFormat6() {
+		if err := fingerprint.Watermark(path); err != nil {
+			return err
+		}
+	}
+	return fingerprint.NoteSegment(path)
 }
 
 // renewAtStop keeps every backup that was taken while the node ran from fitting, so the log needs no deadline any more.

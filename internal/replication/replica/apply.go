@@ -78,7 +78,7 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 	t := r.term
 	own := t != nil && t.number == api.Term(e.GetTerm()) && len(e.Data) > 0
 	if own {
-		t.entriesInFlight--
+		t.entryApplied()
 	}
 	var span *wire.CheckSpan
 	for data := e.Data; len(data) > 0; {

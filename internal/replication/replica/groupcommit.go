@@ -8,23 +8,29 @@ import (
 )
 
 // A node leads so many shards that each seldom has two writes to batch. But every entry on its own costs two
-// frames, two acknowledgements and three syncs. So a busy node proposes for all its shards together, at fixed
-// times, and they share those: this is group commit. A write then waits for half of the interval on average.
+// frames, two acknowledgements and three syncs. So a busy node's lane proposes for all its shards together, and they
+// share those: this is group commit.
 //
-// The times are those of the wall clock. All lanes of a copyset's nodes then propose at the same moment, and a node
-// syncs once for its own entries and its peers'. A wrong clock only loses that.
+// A lane with time to spare proposes its next group as soon as its last one has been applied. So a write waits for half
+// of a commit on average, and for nothing if none is under way.
+//
+// A group goes at the next fixed time at the latest, so a slow shard, disk or network holds up nobody for longer. A loaded
+// lane proposes only then. The times are those of the wall clock. All lanes of a copyset's nodes then propose at the same
+// moment, and a node syncs once for its own entries and its peers'. A wrong clock only loses that.
 //
 // A write that needs two commits in a row would wait twice, and the second time for most of an interval. So its
 // commands are hurried: they are proposed at once, as long as they are few. journal/speed/commit-timing.md has the
 // measurements.
 
-// DefaultCommitInterval is how often a busy node proposes.
+// DefaultCommitInterval is the time between those fixed times.
 const DefaultCommitInterval = 2 * time.Millisecond
 
 const (
 	// A node is busy if an interval would hold this many commands. A lone client that waits for each write never makes it
 	// so.
 	busyCommands = 2
+	// A lane has time to spare while its loop works for less than this share of the time.
+	spareLoad = 0.55
 	// A lane hurries commands while it is asked to less than maxHurries times in an interval, on average over about
 	// hurryTicks. Beyond that it hurries none, since hurrying only some would cost syncs and not shorten the longest waits.
 	maxHurries, hurryTicks = 3, 8
@@ -33,8 +39,14 @@ const (
 // groupCommit is a lane's part in that.
 type groupCommit struct {
 	busy bool
-	// group is the leaders whose commands wait for the timer, which is set while there are any.
-	group []*term
+	// selfClocked says that a group need not wait for the timer.
+	selfClocked bool
+	// group is the leaders whose commands wait. The timer is set if any are left at the end of a turn.
+	group    []*term
+	timerSet bool
+	// released numbers the groups. So many leaders of the last one have yet to apply an entry.
+	released    uint64
+	outstanding int
 	// counted is how many commands the node had applied, at countedAt.
 	counted   uint64
 	countedAt time.Duration
@@ -48,6 +60,7 @@ func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
 	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
 	s.counted, s.countedAt = commands, now
+	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad
 	s.hurries = s.hurries * (hurryTicks - 1) / hurryTicks
 }
 
@@ -58,23 +71,54 @@ func (s *Set) joinGroup(t *term) {
 	case !s.busy, t.hurried:
 		t.r.touch()
 	default:
-		if interval := s.commitInterval(); len(s.group) == 0 {
-			past := time.Duration(uint64(s.Lane.Wall().UnixNano()) % uint64(interval))
-			s.Lane.After(interval-past, s.releaseGroup)
-		}
 		t.inGroup = true
 		s.group = append(s.group, t)
 	}
 }
 
+// paceGroup releases the waiting group if the last one has been applied, and otherwise sees that the timer is set.
+func (s *Set) paceGroup() {
+	switch {
+	case len(s.group) == 0:
+	case s.selfClocked && s.outstanding == 0:
+		s.releaseGroup()
+	case !s.timerSet:
+		s.timerSet = true
+		interval := s.commitInterval()
+		past := time.Duration(uint64(s.Lane.Wall().UnixNano()) % uint64(interval))
+		s.Lane.After(interval-past, s.releaseOnTime)
+	}
+}
+
+func (s *Set) releaseOnTime() {
+	if s.timerSet = false; len(s.group) > 0 {
+		s.releaseGroup()
+		s.Logs.ExpectOthers()
+	}
+}
+
 func (s *Set) releaseGroup() {
+	s.released, s.outstanding = s.released+1, 0
 	for _, t := range s.group {
+		// A leader that was hurried may be listed twice, or have nothing left to propose.
+		if t.inGroup && t.current() {
+			t.lastGroup = s.released
+			s.outstanding++
+			t.r.touch()
+		}
 		t.inGroup = false
-		t.r.touch()
 	}
 	clear(s.group)
 	s.group = s.group[:0]
-	s.Logs.ExpectOthers()
+}
+
+// entryApplied is told of each entry that the leader has proposed itself.
+func (t *term) entryApplied() {
+	t.entriesInFlight--
+	if s := t.r.set; t.lastGroup == s.released && s.outstanding > 0 {
+		t.lastGroup = 0
+		s.outstanding--
+	}
 }
 
 func (t *term) Hurry() {

@@ -15,7 +15,8 @@ import (
 // a deadline, and so is each slot of the end file: a time of day by which that write had been made.
 //
 // To take a frame back unnoticed, a program must write to both its segment and the end file, after the last deadline
-// that it leaves in them. The log itself writes to one at a time, so a crash leaves at most one changed since then.
+// that it leaves in them. The log itself writes to one at a time, so a crash leaves at most one changed since then,
+// unless a file system makes both change times durable before the bytes of either.
 // journal/bugs/bug-restore-that-truncates-nothing.md has the reasons and the limits.
 //
 //	deadline   nanoseconds since 1970 (8) | CRC (4)
@@ -28,6 +29,7 @@ const (
 
 // A dater gives writes their deadlines.
 type dater struct {
+	// owner starts a deadline's checksum.
 	owner uint32
 	// now returns the zero time while there are to be none.
 	now func() time.Time

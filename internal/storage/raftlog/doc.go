@@ -11,7 +11,7 @@
 //
 //	0000000007.log     a segment: a header, then frames, then stale bytes
 //	0000000007.first   empty; says that the segments before this one are dropped
-//	../log.end         the end of the last frame that may have been confirmed
+//	../log.end         the end of the last frame that may have been confirmed, and often a copy of it
 //
 //	header   magic and version (8) | number (4) | end of the previous segment (4) | salt (8) | CRC (4)
 //	frame    salt (8) | CRC of the rest (4) | length of the records (4) | records

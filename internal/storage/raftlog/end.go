@@ -10,22 +10,26 @@ import (
 )
 
 // A log that has lost its end looks like one that was never any longer, and a last frame that is spoiled looks like a
-// torn one. So no frame is confirmed until a small file beside the log's directory records its end, which takes a second
-// sync. The two cannot overlap: a power cut could then keep the record without its frame, and a sound log would count
-// as damaged. What is submitted meanwhile goes into the next frame, so this costs latency and not throughput.
+// torn one. So no frame is confirmed until a small file beside the log's directory records its end.
 //
-// That file can be torn or damaged too. So it has two slots, a page apart. One has a frame's start before the frame is
-// written, and the other gets its end once it is durable. A power cut thus spoils at most one, and only while the log
-// goes on beyond the other. If it does not, or both are bad, the log's end is in doubt.
+// A record must not outlast a power cut without its frame, or a sound log would count as damaged. So it either carries a
+// copy of the frame, and is synced at the same time as that (copy.go), or it is written once the frame is durable.
+//
+// That file can be torn or damaged too. So it has two slots. One has a frame's start before the frame is written, and
+// the other gets its end. A power cut thus spoils at most one. If the log does not go on beyond the other, or both are
+// bad, the log's end is in doubt.
 // model/log_end.pml checks that, and journal/bugs/bug-damaged-end-file.md has the reasons.
 //
-//	slot   position (8) | size of that position's segment (4) | CRC (4) | deadline (deadline.go)
+//	slot   head | room for a copy
+//	head   position (8) | size of that position's segment (4) | CRC (4) | deadline (deadline.go) | bytes of the copy (4)
 
 const (
 	endSuffix   = ".end"
 	crcBytes    = 4
 	extentBytes = 12 + crcBytes
-	slotBytes   = extentBytes + deadlineBytes
+	deadlineEnd = extentBytes + deadlineBytes
+	headBytes   = deadlineEnd + 4
+	slotBytes   = 64 << 10
 )
 
 // An extent is how far a log has got.
@@ -54,6 +58,10 @@ type recordedEnd struct {
 	extent
 	deadline int64
 	badSlots int
+	// confirmed is how far the log may have been confirmed. It is short of the extent if that slot's copy is torn.
+	confirmed extent
+	// copies has the whole ones, by where their frames start.
+	copies map[position][]byte
 	// latest is the slot that may have been written last: a bad one, or else the furthest.
 	latest int
 }
@@ -64,26 +72,44 @@ func (r recordedEnd) leavesDoubt(found position) bool {
 }
 
 func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
-	b := make([]byte, pageBytes+slotBytes)
+	b := make([]byte, 2*slotBytes)
 	n, err := file.ReadAt(b, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return r, err
 	}
-	for i, slot := range [][]byte{b[:slotBytes], b[pageBytes:]} {
-		e := extent{position(le.Uint64(slot)), int(le.Uint32(slot[8:]))}
+	r.copies = map[position][]byte{}
+	for i := range 2 {
+		slot := b[i*slotBytes:][:slotBytes]
 		if !isSealed(slot[:extentBytes], owner) {
 			r.badSlots++
-		} else if !e.shortOf(r.extent) {
-			r.extent, r.deadline, r.latest = e, decodeDeadline(slot[extentBytes:], owner), i
+			continue
+		}
+		e := extent{position(le.Uint64(slot)), int(le.Uint32(slot[8:]))}
+		if !e.shortOf(r.extent) {
+			r.extent, r.deadline, r.latest = e, decodeDeadline(slot[extentBytes:deadlineEnd], headSeed(slot)), i
+		}
+		if frame, sound := readCopy(slot, i, owner); sound {
+			start := e.durable - position(len(frame))
+			if isWhole(frame, start, owner) {
+				r.copies[start] = frame
+			} else {
+				e.durable = start
+			}
+		}
+		if !e.shortOf(r.confirmed) {
+			r.confirmed = e
 		}
 	}
-	if n == extentBytes || n == slotBytes { // It is from before data format 6, and has yet to get its second slot.
+	if n == extentBytes || n == headBytes { // It is from before data format 6, and has yet to get its second slot.
 		r.badSlots = 0
 	} else if r.badSlots > 0 {
 		r.latest = 1 - r.latest
 	}
 	return r, nil
 }
+
+// headSeed ties a deadline to its extent. An earlier release overwrites only that, and must leave no deadline in force.
+func headSeed(head []byte) uint32 { return le.Uint32(head[extentBytes-crcBytes:]) }
 
 // An endFile belongs to the syncer.
 type endFile struct {
@@ -93,6 +119,9 @@ type endFile struct {
 	// latest is the slot that was written last. Recorded is what this process has put there, if anything.
 	latest   int
 	recorded extent
+	// blanked says of each slot whether this process has sealed all its sectors, so that it can take a copy.
+	blanked [2]bool
+	buffer  []byte
 }
 
 // open returns what was last recorded.
@@ -102,7 +131,7 @@ func (f *endFile) open(d directory) (recordedEnd, error) {
 		return recordedEnd{}, err
 	}
 	r, err := readEnd(file, f.owner)
-	f.file, f.latest = file, r.latest
+	f.file, f.latest, f.buffer = file, r.latest, make([]byte, slotBytes)
 	if f.oneSlot() {
 		r.badSlots = 0
 	}
@@ -119,24 +148,36 @@ func (f *endFile) clear() error {
 
 // record durably replaces the older slot.
 func (f *endFile) record(e extent) error {
-	f.latest = 1 - f.latest
-	return f.amend(e)
+	if f.latest = 1 - f.latest; f.oneSlot() || f.blanked[f.latest] {
+		return f.amend(e)
+	}
+	if err := f.write(e, nil, slotBytes); err != nil {
+		return err
+	}
+	f.blanked[f.latest] = true
+	return f.file.SyncData()
 }
 
 // amend durably replaces the latest slot.
-func (f *endFile) amend(e extent) (err error) {
-	b := seal(le.AppendUint32(le.AppendUint64(make([]byte, 0, slotBytes), uint64(e.durable)), uint32(e.size)), f.owner)
+func (f *endFile) amend(e extent) error {
 	if f.oneSlot() {
 		f.latest = 0
-		_, err = f.file.WriteAt(b, 0)
-	} else {
-		err = f.writeDated(f.file, b[:slotBytes], f.latest*pageBytes, extentBytes)
 	}
-	if err != nil {
+	if err := f.write(e, nil, headBytes); err != nil {
 		return err
 	}
-	f.recorded = e
 	return f.file.SyncData()
+}
+
+// write replaces so many bytes of the latest slot.
+func (f *endFile) write(e extent, frame []byte, size int) error {
+	b := f.buffer[:size]
+	seal(le.AppendUint32(le.AppendUint64(b[:0], uint64(e.durable)), uint32(e.size)), f.owner)
+	clear(b[extentBytes:deadlineEnd])
+	le.PutUint32(b[deadlineEnd:], uint32(len(frame)))
+	putCopy(b, frame, f.latest, f.owner)
+	f.recorded = e
+	return dater{headSeed(b), f.now}.writeDated(f.file, b, f.latest*slotBytes, extentBytes)
 }
 
 func (f *endFile) close() error {

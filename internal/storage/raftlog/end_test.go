@@ -18,9 +18,9 @@ func TestDamageToTheLastFrameAndToTheEndFileIsReported(t *testing.T) {
 	for name, harm := range map[string]func(b []byte) []byte{
 		"zeroed":      func(b []byte) []byte { return make([]byte, len(b)) },
 		"empty":       func([]byte) []byte { return nil },
-		"cut":         func(b []byte) []byte { return b[:pageBytes] },
+		"cut":         func(b []byte) []byte { return b[:slotBytes] },
 		"first slot":  func(b []byte) []byte { b[3] ^= 1; return b },
-		"second slot": func(b []byte) []byte { b[pageBytes+3] ^= 1; return b },
+		"second slot": func(b []byte) []byte { b[slotBytes+3] ^= 1; return b },
 	} {
 		for entries := range 30 {
 			cfg := config(vfs.NewMem())

@@ -41,10 +41,11 @@ func (s *Store) recover(mustExist bool) error {
 			return err
 		}
 	}
+	r.restoreLastFrame(recorded.copies)
 	s.found = at(r.number, r.end)
 	doubt := recorded.leavesDoubt(s.found)
 	// After a damaged segment the log goes on in a new one at once, which would hide the doubt from the next start.
-	r.lostEnd = extent{s.found, s.syncer.active.size}.shortOf(recorded.extent) || doubt && s.mu.damagedThrough == r.number
+	r.lostEnd = extent{s.found, s.syncer.active.size}.shortOf(recorded.confirmed) || doubt && s.mu.damagedThrough == r.number
 	s.endInDoubt = doubt && !r.lostEnd
 	if r.lostEnd {
 		r.gap(lostEnd)

@@ -33,7 +33,7 @@ type segment struct {
 	size int // of the file, padding and stale bytes included
 }
 
-// write makes a frame durable, and returns its buffer for reuse.
+// write leaves the sync to its caller. It returns the frame's buffer for reuse.
 func (g *segment) write(frame []byte, offset, segmentBytes int, d dater) ([]byte, error) {
 	g.sealFrame(frame)
 	size := len(frame)
@@ -47,10 +47,7 @@ func (g *segment) write(frame []byte, offset, segmentBytes int, d dater) ([]byte
 			return nil, err
 		}
 	}
-	if err := d.writeDated(g.file, frame, offset, size); err != nil {
-		return nil, err
-	}
-	return frame, g.file.SyncData()
+	return frame, d.writeDated(g.file, frame, offset, size)
 }
 
 func (g *segment) padTo(size int) (err error) {

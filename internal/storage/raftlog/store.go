@@ -52,8 +52,8 @@ type Config struct {
 	// OneEndSlot, unless nil, says when the end file is to be as before data format 6: it has one slot, and says
 	// nothing if that is missing or damaged.
 	OneEndSlot func() bool
-	// Now, unless nil, reads the clock by which the file system dates changes, for Rewritten. While it returns the
-	// zero time, writes get no deadlines.
+	// Now, unless nil, reads the clock by which the file system dates changes, for Rewritten. Without it,
+	// writes get no deadlines.
 	Now func() time.Time
 }
 
@@ -87,7 +87,8 @@ type Store struct {
 		sync.Mutex
 		active *segment
 		onSync []func(durable uint64)
-		idle   frame // buffers for the frame after next
+		idle   frame       // buffers for the frame after next
+		side   *sideSyncer // nil outside Run
 	}
 
 	mu struct {
@@ -210,11 +211,16 @@ func (s *Store) submit(records []byte, done []func(), expectsOthers bool) positi
 // Run syncs whatever is submitted. It returns nil when ctx ends, or the first
 // failure of the disk.
 func (s *Store) Run(ctx context.Context) error {
-	var filler sync.WaitGroup
-	defer filler.Wait()
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	filler.Go(func() { s.keepAhead(ctx) })
+	helpers.Go(func() { s.keepAhead(ctx) })
+	side := &sideSyncer{begin: futex.New(), done: futex.New()}
+	helpers.Go(side.run)
+	defer side.stop()
+	s.setSideSyncer(side)
+	defer s.setSideSyncer(nil)
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
 		s.linger()
@@ -224,6 +230,12 @@ func (s *Store) Run(ctx context.Context) error {
 		s.signalAhead()
 	}
 	return nil
+}
+
+func (s *Store) setSideSyncer(side *sideSyncer) {
+	s.syncer.Lock()
+	defer s.syncer.Unlock()
+	s.syncer.side = side
 }
 
 func (s *Store) linger() {
@@ -281,13 +293,14 @@ func (s *Store) write(f *frame) (err error) {
 			return err
 		}
 	}
-	size := len(f.bytes)
-	f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes, s.end.dater)
+	size, g := len(f.bytes), s.syncer.active
+	sizeBefore := g.size
+	f.bytes, err = g.write(f.bytes, f.start.offset(), s.segmentBytes, s.end.dater)
 	if err != nil {
 		return err
 	}
-	reached := extent{f.start + position(size), s.syncer.active.size}
-	if err := s.end.record(reached); err != nil {
+	reached := extent{f.start + position(size), g.size}
+	if err := s.commit(reached, f.bytes[:size], g.size > sizeBefore); err != nil {
 		return err
 	}
 	for _, tell := range s.syncer.onSync {
@@ -301,6 +314,22 @@ func (s *Store) write(f *frame) (err error) {
 	s.mu.stats.Syncs++
 	s.mu.stats.WrittenBytes += uint64(size)
 	return nil
+}
+
+// commit makes a frame durable that has been written, and the record of its end. If the frame has made its file longer,
+// a record that outlasted a power cut alone would show a file that is cut short, so that has to wait.
+func (s *Store) commit(reached extent, frame []byte, grown bool) error {
+	file := s.syncer.active.file
+	if grown || !s.end.canCopy(frame) {
+		if err := file.SyncData(); err != nil {
+			return err
+		}
+		return s.end.record(reached)
+	}
+	if err := s.end.writeWithCopy(reached, frame); err != nil {
+		return err
+	}
+	return s.syncer.side.syncBoth(file, s.end.file)
 }
 
 // roll makes a new segment the active one.

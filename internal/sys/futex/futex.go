@@ -16,14 +16,14 @@ import "runtime"
 const fewThreads = 3
 
 // Threads returns what GOMAXPROCS should be with so many loops, each of which keeps a processor while it waits.
-// The rest are for the syncer, which waits at a bell, and for the engine's writer, compactions and all else.
+// The rest are for the log's two syncers, which wait at bells, and for the engine's writer, compactions and all else.
 // Without those, a request could wait for a whole time slice of the runtime's. Calls by HTTP take nearly half of a
 // node's CPU outside the loops, so a large node spares that many: see journal/speed/http-cost.md.
 func Threads(cores, loops int) int {
 	if cores == 1 && loops == 1 {
 		return fewThreads
 	}
-	return max(cores, loops+1+max(cores/2, 3))
+	return max(cores, loops+2+max(cores/2, 3))
 }
 
 // Bell has one waiter. It remembers one ring.

@@ -103,6 +103,9 @@ func (l *Lane) PostUrgent(f func()) {
 // Backlog returns how many posts have yet to run.
 func (l *Lane) Backlog() int { return int(l.posted.length.Load() + l.urgent.length.Load()) }
 
+// Load returns the share of its time that the lane's loop has lately worked for.
+func (l *Lane) Load() float64 { return l.loop.Load() }
+
 // Offload runs work that may block off the lane, and then done on it.
 func (l *Lane) Offload(work, done func()) {
 	l.offload(func() {

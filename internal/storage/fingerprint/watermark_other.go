@@ -1,0 +1,8 @@
+//go:build !linux
+
+package fingerprint
+
+import "errors"
+
+// Watermark needs Linux.
+func Watermark(string) error { return errors.ErrUnsupported }

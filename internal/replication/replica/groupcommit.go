@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+"os"
+"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -60,7 +62,7 @@ func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
 	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
 	s.counted, s.countedAt = commands, now
-	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad
+	s.selfClocked = trialClock && s.Lane.Load() < spareLoad || trialAlways
 	s.hurries = s.hurries * (hurryTicks - 1) / hurryTicks
 }
 
@@ -128,3 +130,4 @@ func (t *term) Hurry() {
 		t.r.touch()
 	}
 }
+var trialClock, trialAlways = strings.Contains(os.Getenv("LL_TRIAL"), "clock"), strings.Contains(os.Getenv("LL_TRIAL"), "always")

@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"errors"
+"os"
+"strings"
 	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,7 +72,7 @@ func isWhole(frame []byte, start position, owner uint32) bool {
 }
 
 func (f *endFile) canCopy(frame []byte) bool {
-	return len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
+	return trialCopy && len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
 }
 
 // writeWithCopy replaces the older slot, and leaves the sync to its caller.
@@ -121,3 +123,4 @@ func (y *sideSyncer) syncBoth(a, b vfs.File) error {
 	y.done.Wait()
 	return errors.Join(err, y.err)
 }
+var trialCopy = strings.Contains(os.Getenv("LL_TRIAL"), "copy")

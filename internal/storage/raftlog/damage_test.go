@@ -47,6 +47,7 @@ func TestEveryDamagedByteIsReported(t *testing.T) {
 	endBefore := readFile(t, cfg.FS, "log.end")
 	appendEntry(l, make([]byte, 1000))
 	summarize(t, l)
+	spoilCopy(t, s)
 	open := func() *Store {
 		clone := cfg
 		clone.FS = cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
@@ -274,6 +275,7 @@ func TestALostEndIsReportedAtEveryStart(t *testing.T) {
 		"cut":     func(s *Store, last string, content []byte) { writeFile(t, s.directory.fs, last, content[:1500]) },
 		"deleted": func(s *Store, last string, _ []byte) { must(t, s.directory.fs.Remove(last)) },
 		"zeroed": func(s *Store, last string, content []byte) {
+			spoilCopy(t, s)
 			clear(content[s.mu.tail.offset()-100:])
 			writeFile(t, s.directory.fs, last, content)
 		},
@@ -391,6 +393,7 @@ func TestDamageToTheLastSyncsIsReported(t *testing.T) {
 	s := fill(t, mustOpen(t, cfg), 30).store
 	last := s.directory.name(s.syncer.active.number, segmentSuffix)
 	content := readFile(t, cfg.FS, last)
+	spoilCopy(t, s)
 	clear(content[s.mu.tail.offset()-100:])
 	writeFile(t, cfg.FS, last, content)
 	if len(mustOpen(t, cfg).Damage()) == 0 {

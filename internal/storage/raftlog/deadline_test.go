@@ -73,3 +73,20 @@ func TestFilesMayBeTouchedOnceTheDeadlineIsDropped(t *testing.T) {
 		t.Error("a chown after a planned stop casts doubt on the log")
 	}
 }
+
+// The last release writes only the extent, and so leaves the deadline of an earlier frame beside it.
+func TestADeadlineCountsOnlyBeforeTheLastReleaseHasWritten(t *testing.T) {
+	d := newDatedDisk()
+	d.cfg.OneEndSlot = func() bool { return true }
+	l := fill(t, mustOpen(t, d.cfg), 3)
+	if !d.rewrittenIfTouched(t) {
+		t.Error("before data format 6, a restore passes for a crash")
+	}
+	end := readFile(t, d.cfg.FS, endPath)
+	summarize(t, l)
+	copy(end, readFile(t, d.cfg.FS, endPath)[:extentBytes])
+	writeFile(t, d.cfg.FS, endPath, end)
+	if d.rewrittenIfTouched(t) {
+		t.Error("the last release's own writes pass for a restore")
+	}
+}

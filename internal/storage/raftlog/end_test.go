@@ -35,6 +35,7 @@ func TestDamageToTheLastFrameAndToTheEndFileIsReported(t *testing.T) {
 			appendEntry(l, make([]byte, 1000))
 			summarize(t, l)
 			flipByte(t, l.store, l.slot(l.LastIndex()).at+100)
+			spoilCopy(t, l.store)
 			writeFile(t, cfg.FS, endPath, harm(readFile(t, cfg.FS, endPath)))
 			for start := range 2 {
 				if !isSuspect(mustOpen(t, cfg)) {
@@ -51,17 +52,17 @@ func TestATornSlotIsNoDamage(t *testing.T) {
 	for _, oneSlotUntil := range []int{0, 3} {
 		files, frames, cuts := vfs.NewCrashableMem(), 0, 0
 		oneSlot := func() bool { return frames < oneSlotUntil }
-		synced := make([]byte, 2*pageBytes)
+		synced := make([]byte, 2*slotBytes)
 		cfg := config(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpFileSyncData || op.Path != endPath {
 				return nil
 			}
 			torn := readFile(t, files, endPath)
 			for start := 0; start < len(torn); start += pageBytes {
-				page := torn[start:min(start+slotBytes, len(torn))]
+				page := torn[start:min(start+pageBytes, len(torn))]
 				if !bytes.HasPrefix(synced[start:], page) {
 					copy(synced[start:], page)
-					copy(page, bytes.Repeat([]byte{0xaa}, slotBytes))
+					copy(page, bytes.Repeat([]byte{0xaa}, pageBytes))
 				}
 			}
 			after := config(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
@@ -77,7 +78,7 @@ func TestATornSlotIsNoDamage(t *testing.T) {
 		for ; frames < 30; frames++ {
 			appendEntry(l, make([]byte, 1000))
 			summarize(t, l)
-			if size := len(readFile(t, files, endPath)); oneSlot() && size != extentBytes {
+			if size := len(readFile(t, files, endPath)); oneSlot() && size != headBytes {
 				t.Fatalf("before data format 6 the file has %d bytes", size)
 			}
 			if frames%7 == 2 {

@@ -133,7 +133,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (default 350ms)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
 	f.DurationVar(&cfg.LogSlow, "log-slow", 0, "log the calls that take this long, in three lines a second at most (default 100ms)")
-	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "how often a busy node commits the writes that have come in; longer costs less CPU, and makes writes wait more (default 2ms)")
+	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "have a busy node commit only so often; longer costs less CPU, and makes writes wait more (default: as soon as the last commit has ended, or every 2ms under heavy load)")
 	f.DurationVar(&cfg.CheckInterval, "check-interval", 0, "how often each shard's replicas compare checksums of their state (default 24h)")
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")
 	f.IntVar(&cfg.HotReads, "hot-reads", 0, "queries a second at which other shards help to answer those of an index value (default 20000)")

@@ -131,3 +131,6 @@ func (t *term) Hurry() {
 	}
 }
 var trialClock, trialAlways = strings.Contains(os.Getenv("LL_TRIAL"), "clock"), strings.Contains(os.Getenv("LL_TRIAL"), "always")
+
+// UNSAFE: it bounds what any lease could gain.
+var trialNoRound = strings.Contains(os.Getenv("LL_TRIAL"), "noround")

@@ -3,7 +3,9 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -355,6 +357,20 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	if local := k.owner.config.Local; local != nil && link.suspect.Load() {
 		local.Missed(t.Hop())
 	}
+	if trialAsk && k.request.Query != nil { // UNSAFE: it sends what a caller that asks the followers would, and waits for none of it.
+		for _, m := range k.view.Shard(k.request.Shard).GetMembers() {
+			if m.Node != t.Node {
+				l := k.owner.link(m.Node).toward(k.request.Shard)
+				l.mu.Lock()
+				if l.hangUp != nil {
+					l.expect()
+					l.enqueue(&api.NativeRequest{})
+				}
+				l.mu.Unlock()
+				k.stripe.flushLater(l)
+			}
+		}
+	}
 	link = link.toward(k.request.Shard)
 	k.stripe.flushLater(link)
 	return link.send(k)
@@ -384,3 +400,5 @@ func (k *call) nudge() {
 		k.tell(event{})
 	}
 }
+
+var trialAsk = strings.Contains(os.Getenv("LL_TRIAL"), "ask")

@@ -44,7 +44,7 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 	if req.CallerChecks {
 		req.Leadership = t.leadership()
 	}
-	if req.Leadership != nil || trialNoRound && t.r.meta.Kind == api.Shard_INDEX && t.r.raft.Commit() <= t.r.applied.Index && len(t.rounds.waiting) == 0 {
+	if req.Leadership != nil || trialAsk && req.GetQuery() != nil && t.r.meta.Kind == api.Shard_INDEX && t.r.raft.Commit() <= t.r.applied.Index || trialNoRound && t.r.meta.Kind == api.Shard_INDEX && t.r.raft.Commit() <= t.r.applied.Index && len(t.rounds.waiting) == 0 {
 		done()
 		return
 	}

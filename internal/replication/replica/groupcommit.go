@@ -134,3 +134,4 @@ var trialClock, trialAlways = strings.Contains(os.Getenv("LL_TRIAL"), "clock"), 
 
 // UNSAFE: it bounds what any lease could gain.
 var trialNoRound = strings.Contains(os.Getenv("LL_TRIAL"), "noround")
+var trialAsk = strings.Contains(os.Getenv("LL_TRIAL"), "ask")

@@ -129,7 +129,7 @@ func (b *backups) drawMoment(ctx context.Context) (moment, error) {
 	}
 	// An older moment could be pruned before its restore ends.
 	at := history.Time(through.Add(-rand.N(min(through.Sub(from), 20*time.Second) + 1)).UnixMicro())
-	args := []string{"restore", "--from", b.followed(), "--at", at.String()}
+	args := []string{"restore", "--from", b.followed(), "--at", at.String(), "--accept-lost-writes"} // Its checker still demands them all.
 	return moment{args, at - clockSlack, at + clockSlack}, nil
 }
 

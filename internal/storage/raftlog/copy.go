@@ -2,12 +2,11 @@ package raftlog
 
 import (
 	"errors"
-"os"
-"strings"
 	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 )
 
@@ -72,7 +71,7 @@ func isWhole(frame []byte, start position, owner uint32) bool {
 }
 
 func (f *endFile) canCopy(frame []byte) bool {
-	return trialCopy && len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
+	return len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
 }
 
 // writeWithCopy replaces the older slot, and leaves the sync to its caller.
@@ -101,6 +100,7 @@ type sideSyncer struct {
 }
 
 func (y *sideSyncer) run() {
+	defer affinity.Hurry()() // Every write waits for it.
 	for y.begin.Wait(); y.file != nil; y.begin.Wait() {
 		y.err = y.file.SyncData()
 		y.done.Ring()
@@ -123,4 +123,3 @@ func (y *sideSyncer) syncBoth(a, b vfs.File) error {
 	y.done.Wait()
 	return errors.Join(err, y.err)
 }
-var trialCopy = strings.Contains(os.Getenv("LL_TRIAL"), "copy")

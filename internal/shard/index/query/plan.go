@@ -21,8 +21,11 @@ type plan struct {
 	laterTable bool // see token.Demand
 	// Past these sizes a page, and a round of checks, take no further row.
 	pageBytes, roundBytes int
-	// salt is 0 unless this is one bucket's part of a total.
-	salt uint64
+	// One bucket's part of a spread value's total has either a watch, or a salt for its digests.
+	watch *watch
+	salt  uint64
+	// kept says that the total is read from those that the index keeps.
+	kept bool
 	// movesPassed is how many of the value's moves in this bucket came before the cursor's page.
 	movesPassed uint64
 }
@@ -47,6 +50,9 @@ func withTokens(s *state.State, catalog *topology.View, checked *schema.Plan, to
 		pageBytes: checked.MaxBytes, roundBytes: MaxPageBytes, movesPassed: checked.MovesPassed(0),
 	}, nil
 }
+
+// demandsWrites reports whether the query is not_current if it cannot reflect some writes in time.
+func (p plan) demandsWrites() bool { return len(p.positions) > 0 || p.Consistent }
 
 // nameWrites has a read of some records name the tokens' writes that its base shard must have: its own, and those of
 // the shards that had the records before it. This shard may have such a write, and not yet know that the table has lost it.

@@ -77,6 +77,9 @@ func (t *term) startRound() {
 		c.waiting[i].index = commit
 	}
 	r.set.Counters.Rounds.Add(1)
+	if n := len(c.waiting); n > 0 && c.waiting[n-1].req != nil {
+		r.set.Lane.ExpectUrgent()
+	}
 	if t.asksForClocks() {
 		c.timedFrom = cmp.Or(c.timedFrom, c.round)
 		t.chooseOutsiders()

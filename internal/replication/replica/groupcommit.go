@@ -2,8 +2,8 @@ package replica
 
 import (
 	"cmp"
-"os"
-"strings"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -65,7 +65,7 @@ func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
 	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
 	s.counted, s.countedAt = commands, now
-	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad && s.slow <= 0
+	s.selfClocked = trialClock && s.Lane.Load() < spareLoad && s.slow <= 0 || trialAlways
 	s.slow = s.slow * 3 / 4
 	s.hurries = s.hurries * (hurryTicks - 1) / hurryTicks
 }
@@ -145,6 +145,7 @@ func (t *term) Hurry() {
 		t.r.touch()
 	}
 }
+
 var trialClock, trialAlways = strings.Contains(os.Getenv("LL_TRIAL"), "clock"), strings.Contains(os.Getenv("LL_TRIAL"), "always")
 
 // UNSAFE: it bounds what any lease could gain.

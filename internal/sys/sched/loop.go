@@ -63,7 +63,8 @@ type Loop struct {
 	// slice is how long a turn goes on before it yields to urgent events. They wait as long for a nap.
 	slice atomic.Int64
 	// load holds the bits of a float64.
-	load atomic.Uint64
+	load      atomic.Uint64
+	expecting atomic.Bool
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
@@ -146,6 +147,9 @@ func (p *Loop) drive(ctx context.Context) {
 		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
 		if busy {
+			if p.expecting.Swap(false) && pace.load < heavyLoad {
+				cycle = min(cycle, now-start+shortCycle/2)
+			}
 			if left := start + cycle - now; left > 0 {
 				Nap(left)
 			}

@@ -124,7 +124,7 @@ func (l *Lane) Offload(work, done func()) {
 func (l *Lane) Turn() bool {
 	l.Writes.spent = 0
 	worked := l.runUrgent()
-	if worked && l.loop.Sockets != nil {
+	if (worked || trialFlush) && l.loop.Sockets != nil {
 		l.loop.Sockets.Flush() // The answers to lookups need not wait for the rest of the turn.
 	}
 	events, since := l.posted.take()

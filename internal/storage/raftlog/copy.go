@@ -3,6 +3,8 @@ package raftlog
 import (
 	"errors"
 	"hash/crc32"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -71,7 +73,7 @@ func isWhole(frame []byte, start position, owner uint32) bool {
 }
 
 func (f *endFile) canCopy(frame []byte) bool {
-	return len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
+	return trialCopy && len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
 }
 
 // writeWithCopy replaces the older slot, and leaves the sync to its caller.
@@ -123,3 +125,5 @@ func (y *sideSyncer) syncBoth(a, b vfs.File) error {
 	y.done.Wait()
 	return errors.Join(err, y.err)
 }
+
+var trialCopy = strings.Contains(os.Getenv("LL_TRIAL"), "copy")

@@ -95,7 +95,13 @@ func (t *Table) pages(ctx context.Context, path string, body object, r *history.
 			Previous string   `json:"previous_cursor"`
 			Lag      *float64 `json:"lag_ms"`
 		}
-		if err := t.ask(ctx, http.MethodPost, path, body, &page); err != nil {
+		err := t.ask(ctx, http.MethodPost, path, body, &page)
+		// Only the local index sorts by a field that changes. Its walk goes on as the error advises, under the same rules as before.
+		if r.Kind == history.Local && hasCode(err, "cursor_expired") && body["inexact"] == nil {
+			body["inexact"] = true
+			continue
+		}
+		if err != nil {
 			return err
 		}
 		r.Pages++

@@ -34,3 +34,16 @@ The caches' rows and pages hold no pointers already.
 
 **The CPU profile is flat.** The kernel has a third, and sending is half of that: about 9% to peers and 6% to clients, who get one write for a reply. A read takes one call, and none is wasted on finding the socket empty.
 No function of ours has over 2% by itself. Making pages is 3 to 5%, and a merchant's rows change twice as often as they are listed, so we did not keep encoded pages. We did not change the Go client.
+
+## On 32 cores, all void
+
+cc5bc391 and 97d036ac, which also has [early refusals](early-refusals.md), ran in turn with default flags, for 12 s at each rate and without an audit. **All six runs are void:** their CPUs waited
+for the host for 12 to 24% of the time that they used, and longer in two of the three runs after the change than in their pairs. No answer was wrong.
+
+| Offered | µs before | µs after | Slowest write's p99 before, ms | After |
+|--:|--:|--:|--:|--:|
+| 12,000 | 702, 606, 592 | 624, 605, 605 | 25, 14, 14 | 17, 13, 15 |
+| 100,000 | 153, 144, 147 | 142, 137, 141 | 191, 73, 65 | 73, 156, 161 |
+| 150,000 | 112, 109, 112 | 110, 105, 107 | refused, 165, refused | 217, 251, 283 |
+
+So an operation may be 3 or 4% cheaper at a heavy load, which is far from the goal of 80 µs. The tails show no gain, and at 100,000 two pairs of three were worse. They need a quiet host.

@@ -78,3 +78,15 @@ The copy started again six times, and writes were refused for about 20 s in all.
 - **The build waited for its destinations,** for 1 to 1.6 s after each chunk. Every source waits for the slowest of 32, and some lane was always just over its limit, since calm requests took 2.4 ms of the 3 allowed.
   At full pace they took 3.0 to 3.7 ms. So the limits are now 6 ms for requests and 1.2 ms for the lane's queue. We kept the factor of 1.5 over the calm figures, which the trial had doubled too.
 - **Lookups are slower than in the baseline while the slow node still leads,** where they had 9 to 13 ms.
+
+With the grace and the new limits (03645897), the same command. The host withheld 5 to 8% of the CPU in the first three runs, so only the last counts. It withheld 0.8% there.
+
+| | Failed calls; token holders | Build | Writes' p99 meanwhile | Lookup p99 after the slowness; kill; cut |
+|---|--:|--:|--:|--:|
+| Disturbed | 0.079%; 0 | 47,000 | 958 | 64; 13; 134 |
+| Disturbed, without patience | 2.8%; 2,340 | 211,000 | 41 | 105; 10; errors |
+| Disturbed | 1.0%; 507 | 156,000 | 56 | 391; 10; 1,180 |
+| **Valid** | 0.000997%; 13 | 215,000 | 56 | 307; 7; 532 |
+
+In the last a match appeared within 2.0 s, and 2.7 in `by_status`. So the goals are missed, and lookups are slower than before the grace, which may be its price: we have not told that from the host's noise.
+Lookups are also slow beside the slow node without patience. Lanes refused again during the cut, when the slow node is in every majority of its shards.

@@ -51,10 +51,10 @@ func tuned(env []string) ([]string, error) {
 }
 
 // forRuntime is the memory that is left to the Go runtime, which does not see what malloc holds.
-// That is the block cache, which gets at most two thirds of the engine's share.
+// That is the block cache, which gets at most a third of the engine's share.
 func forRuntime(memory int64) int64 {
 	if usesMalloc {
-		return memory - Engine(memory)*2/3
+		return memory - Engine(memory)/3
 	}
 	return memory
 }

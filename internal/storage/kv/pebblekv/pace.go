@@ -27,8 +27,8 @@ func (e *Engine) restBetweenSlices() time.Duration {
 	if !e.serving.Load() {
 		return 0
 	}
-	// A flush should be over before the next is due, so each quarter of the way there counts like a sublevel.
-	behind := max(e.condition.sublevels.Load()-usualSublevels, int64(4*(e.buffers.flushes()-1)), 0)
+	// A flush should be over before the next is due, so each eighth of the way there counts like a sublevel.
+	behind := max(e.condition.sublevels.Load()-usualSublevels, int64(8*(e.buffers.flushes()-1)), 0)
 	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
 

@@ -28,9 +28,9 @@ const (
 	// Reads slow down with each sublevel of level 0. Between these depths ever more writes should be refused.
 	behindSublevels, overwhelmedSublevels = 3 * l0CompactionThreshold, 8 * l0CompactionThreshold
 	// Likewise between these sizes of the write buffers, so that they do not fill and stop the lanes.
-	behindFlushes, overwhelmedFlushes = maxBufferedFlushes - 0.75, maxBufferedFlushes - 0.25
+	behindFlushes, overwhelmedFlushes = maxBufferedFlushes - 0.375, maxBufferedFlushes - 0.125
 	// Bulk work yields beyond these. The writers of tables no longer rest by then: see pace.go.
-	strainedFlushes, strainedSublevels = 1.8, 2 * l0CompactionThreshold
+	strainedFlushes, strainedSublevels = 1.4, 2 * l0CompactionThreshold
 )
 
 // condition is what Pebble last said of itself. To ask takes its main lock, which may be held for long.

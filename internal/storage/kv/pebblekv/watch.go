@@ -21,9 +21,9 @@ const (
 
 	// Without cgo each block in the cache is three objects for the collector to follow, and a gigabyte of them
 	// takes it a quarter of a second. The page cache holds the same blocks at no such cost, and compressed.
-	// So the block cache gets only this much, and a share of the tables' size for their filters and indexes.
+	// So the block cache gets only this much, and room for the tables' filters and indexes, which are 1.4% of their size.
 	minBlockCacheBytes = 128 << 20
-	blockCacheShare    = 500
+	blockCacheShare    = 64
 
 	// Reads slow down with each sublevel of level 0. Between these depths ever more writes should be refused.
 	behindSublevels, overwhelmedSublevels = 3 * l0CompactionThreshold, 8 * l0CompactionThreshold
@@ -61,7 +61,7 @@ func (e *Engine) watch(cache *pebble.Cache, scheduler pebble.CompactionScheduler
 		e.flushIfStale(&flushed, e.buffers.freezes.Load())
 		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.
 		// A small node keeps it smaller still. Each miss leaves garbage, and the collector needs the room more.
-		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()/3)
+		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, e.cfg.cacheBytes())
 		release()
 		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
 		pause := watchInterval

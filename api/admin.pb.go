@@ -2648,7 +2648,9 @@ type Damage struct {
 	// How many finds it has logged since it started.
 	Found uint64 `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
 	// How many of its replicas have yet to get back what they lost.
-	Replicas      uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The shards whose replicas it keeps closed, since each has crashed it twice at one entry.
+	Crashing      []ShardID `protobuf:"varint,410,rep,packed,name=crashing,proto3" json:"crashing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,6 +2697,13 @@ func (x *Damage) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *Damage) GetCrashing() []ShardID {
+	if x != nil {
+		return x.Crashing
+	}
+	return nil
 }
 
 // Traffic is what clients have asked of a node's shards in the last second or so.
@@ -2928,7 +2937,9 @@ func (x *ShardStatus) GetRows() uint64 {
 type GiveUpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of a node that answers, only the damaged replicas that cannot rejoin are given up.
-	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Refuse unless each shard keeps an undamaged replica of every majority.
+	IfNoLoss      bool `protobuf:"varint,410,opt,name=if_no_loss,json=ifNoLoss,proto3" json:"if_no_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2968,6 +2979,13 @@ func (x *GiveUpRequest) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *GiveUpRequest) GetIfNoLoss() bool {
+	if x != nil {
+		return x.IfNoLoss
+	}
+	return false
 }
 
 // Risk says what giving up may cost one table or index. The catalog has neither name.
@@ -3324,10 +3342,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +
 	"\x06rivals\x18\x03 \x03(\tR\x06rivals\x12\x16\n" +
-	"\x06copied\x18i \x01(\bR\x06copied\":\n" +
+	"\x06copied\x18i \x01(\bR\x06copied\"d\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\x12(\n" +
+	"\bcrashing\x18\x9a\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\bcrashing\"\x97\x01\n" +
 	"\aTraffic\x12,\n" +
 	"\x05reads\x18\x01 \x03(\v2\x16.ledgerline.v1.LatencyR\x05reads\x12.\n" +
 	"\x06writes\x18\x02 \x03(\v2\x16.ledgerline.v1.LatencyR\x06writes\x12.\n" +
@@ -3348,9 +3367,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"waitingFor\x12\x14\n" +
 	"\x05bytes\x18\x14 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04load\x18\x15 \x01(\rR\x04load\x12\x12\n" +
-	"\x04rows\x182 \x01(\x04R\x04rows\"%\n" +
+	"\x04rows\x182 \x01(\x04R\x04rows\"D\n" +
 	"\rGiveUpRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8e\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"if_no_loss\x18\x9a\x03 \x01(\bR\bifNoLoss\"\x8e\x01\n" +
 	"\x04Risk\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x120\n" +

@@ -968,6 +968,11 @@ func (m *Damage) CloneVT() *Damage {
 	r := new(Damage)
 	r.Found = m.Found
 	r.Replicas = m.Replicas
+	if rhs := m.Crashing; rhs != nil {
+		tmpContainer := make([]ShardID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Crashing = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1062,6 +1067,7 @@ func (m *GiveUpRequest) CloneVT() *GiveUpRequest {
 		return (*GiveUpRequest)(nil)
 	}
 	r := new(GiveUpRequest)
+	r.IfNoLoss = m.IfNoLoss
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2715,6 +2721,15 @@ func (this *Damage) EqualVT(that *Damage) bool {
 	if this.Replicas != that.Replicas {
 		return false
 	}
+	if len(this.Crashing) != len(that.Crashing) {
+		return false
+	}
+	for i, vx := range this.Crashing {
+		vy := that.Crashing[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2863,6 +2878,9 @@ func (this *GiveUpRequest) EqualVT(that *GiveUpRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IfNoLoss != that.IfNoLoss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5419,6 +5437,28 @@ func (m *Damage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Crashing) > 0 {
+		var pksize2 int
+		for _, num := range m.Crashing {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Crashing {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
 		i--
@@ -5679,6 +5719,18 @@ func (m *GiveUpRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfNoLoss {
+		i--
+		if m.IfNoLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -6899,6 +6951,13 @@ func (m *Damage) SizeVT() (n int) {
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
+	if len(m.Crashing) > 0 {
+		l = 0
+		for _, e := range m.Crashing {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6998,6 +7057,9 @@ func (m *GiveUpRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IfNoLoss {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13155,6 +13217,82 @@ func (m *Damage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 410:
+			if wireType == 0 {
+				var v ShardID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ShardID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Crashing = append(m.Crashing, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Crashing) == 0 {
+					m.Crashing = make([]ShardID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ShardID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ShardID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Crashing = append(m.Crashing, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crashing", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13750,6 +13888,26 @@ func (m *GiveUpRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nodes = append(m.Nodes, stringValue)
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

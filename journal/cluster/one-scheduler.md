@@ -16,13 +16,17 @@ Three switches could stop them. With level 0 one past its threshold on an idle n
 - **An overloaded lane gave a split a quarter,** which could by itself keep the refusals going. It now gets half of the part of the writes that is refused, up to a quarter.
 - **A new replica's disk work** is a row too, with its old rule. So are the places at the disk that lookups and writes have.
 
+**What stays outside the table.** Large writes' turns (`sched/large.go`) bound bytes for the whole node, where a class's share is one lane's time: with a queue for each account,
+many accounts would each get a share, which is the rule that [turns replaced](large-neighbours.md). A parent's brake, a slow replica's pace and an index's back-pressure are flow control
+between a shard and one consumer. Each has its own bound on what a minority may cost a majority, and a shared type of credits would have kept all three rules.
+
 ## When a lane refuses
 
 Most failed calls of the [worst hour](worst-hour-on-one-machine.md) were writes that a lane refused 0.2 to 0.8 s after it had fallen behind, and then until its standing delay was under 2 ms.
 That rule was made for clients that double their load. But here they sent what they always had, and the cause was a slow CPU that would soon lose its shards, or a lost peer's load.
 
 A lane now remembers the rate that it has lately carried without a queue. Up to 1.5 times that, and 2.25 after a peer's loss, it refuses only once it has been 64 ms behind for 2 s, or a second behind, and then steers to 32 ms.
-Beyond that rate the old rule holds. Bulk work falls to its least share at the first standing queue.
+Beyond that rate the old rule holds. Bulk work falls to its least share at the first standing queue, and peers hear that the node is strained when they used to.
 
 - Patience for every load was rejected without a trial. The [old rule of overload](overload.md) that let queues grow had several times the lookups' p99.
 - So was a queue in which the excess waits. Long turns are cheaper for each write, so the lane's own queue does the same and carries more.
@@ -42,3 +46,20 @@ At 98% the least share does not fit. At 120% a split ran 155 jobs for 462.
 
 The syncer, and the threads that read for requests, get the short time slice of a loop and five steps of priority where the process may have those. Scans, checksums and copies use another pool of threads, without.
 A trial on large data, in which all work off the lanes had it, took the lookups' tail from 16 to 28 ms (five runs) to 15 and 16.
+
+With the data in memory, on four busy CPUs, the syncer's priority made no difference that we could tell from the noise. Three runs each, of 6 s:
+
+| | µs for an operation, without; with | Writes' p99 in ms, without; with |
+|---|--:|--:|
+| Three nodes with a CPU each, 8,000 a second | 176, 169, 157; 179, 170, 173 | 10, 26, 34; 13, 9, 7 |
+| One node with three, 15,000 a second | 52, 55, 44; 55, 50, 51 | 7, 7, 49; 63, 15, 9 |
+
+## Overload
+
+`bench overload --capacity 20000 --duration 12s`, with three nodes on one CPU. Before these changes they served 126 and 120% of that, with a lookup p99 of 103 and 64 ms. After them it was 118 and 107%, with 54 and 47 ms,
+and two elections in the second run. Six later runs, on a busier machine, served 91 to 108% and had none; in one of those, without the syncer's priority, lookups were refused too.
+
+## One failure that we did not trace
+
+The script in which a replica is copied at 1 MB/s while its shard is written at 4 failed once in 11 runs after these changes, and in none of 10 before. Eight other scripts shared its four CPUs, and its logs were not kept.
+The copy started again six times, and writes were refused for about 20 s in all. That fits a paced try which ended at one stall of 3 s, and was followed by its [rest of two minutes](../bugs/bug-53-slow-rebuilds.md).

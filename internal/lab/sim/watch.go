@@ -110,7 +110,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	}
 	switch kind {
 	case api.Shard_CATALOG:
-		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node, Sizing: p.sizingLimits()})
+		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node, Sizing: p.sizingLimits(), KeepThreeReplicas: true})
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
 		if r := p.resharding; r != nil {
@@ -344,6 +344,11 @@ func (l watchedLeader) Idle() bool {
 	return may && idler.Idle()
 }
 
+func (l watchedLeader) Pinned() bool {
+	pinner, may := l.Leader.(shard.Pinner)
+	return may && pinner.Pinned()
+}
+
 func (l watchedLeader) Serve(req *shard.Request) {
 	if req.CallerChecks {
 		l.process.stats.CallerChecked++
@@ -486,6 +491,13 @@ type watchedTerm struct {
 func (t watchedTerm) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	if fetch := req.GetFetch(); fetch != nil {
 		t.truth.terms[fetch.Leader] = t.Number()
+	}
+	if ask := req.GetCatalog().GetExtendLeases(); ask != nil {
+		term, sent, answer := t.Number(), t.process.now, done
+		done = func(reply *wire.Reply) {
+			t.noteExtensions(ask, reply.GetCatalog(), term, sent)
+			answer(reply)
+		}
 	}
 	watchedEnv{t.Term, t.watched}.Call(to, req, timeout, done)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -175,7 +176,11 @@ func defaultLanes(cores int) int {
 func setProcessors(cores, lanes int, cold bool) {
 	processors := futex.Threads(cores, lanes)
 	if cold {
-		processors += cores
+		extra, err := strconv.Atoi(os.Getenv("LL_PROCS"))
+		if err != nil {
+			extra = cores
+		}
+		processors += extra
 	}
 	runtime.GOMAXPROCS(processors)
 }

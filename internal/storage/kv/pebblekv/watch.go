@@ -61,7 +61,7 @@ func (e *Engine) watch(cache *pebble.Cache, scheduler pebble.CompactionScheduler
 		e.flushIfStale(&flushed, e.buffers.freezes.Load())
 		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.
 		// A small node keeps it smaller still. Each miss leaves garbage, and the collector needs the room more.
-		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()/3)
+		needed := knob("CACHE", min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()/3)>>20) << 20
 		release()
 		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
 		pause := watchInterval

@@ -5,6 +5,7 @@ D = os.environ.get("D", os.path.abspath("../w")); os.makedirs(D, exist_ok=True)
 small = os.environ.get("SMALL")
 F = ("--nodes 1 --generator-cpus 1 --accounts 600000 --orders 7400000 --merchants 60000 --account-shards 4 --order-shards 30 --email-shards 6 --merchant-shards 12" if small else
  "--nodes 3 --generator-cpus 11 --accounts 3000000 --orders 37000000 --merchants 300000 --account-shards 10 --order-shards 90 --email-shards 18 --merchant-shards 36").split() + ["--audit=false", "--seed", "47"]
+if os.environ.get("TINY"): F += "--accounts 30000 --orders 100000 --merchants 1000 --generator-cpus 1".split()
 CAP = "800MiB" if small else "2288MiB"
 os.environ["XDG_STATE_HOME"] = D + "/state"
 def say(s): print(s, flush=True); open(D + "/report", "a").write(s + "\n")
@@ -26,7 +27,7 @@ def profile(path, ops, pids):
     if n := int(os.environ.get("FLAT", 0)): say(" flat " + ", ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(n)))
     if p := os.environ.get("CUM"): say(" cum " + ", ".join(f"{short(k)} {v:.1f}" for k, v in cum.most_common() if re.search(p, k) and v > .8))
 def run(name, binary, rate, secs, rest):
-    R = D + "/run"; sh(f"rm -rf {R} {D}/state {D}/rd {D}/o.json; mkdir {R}; cd {D}/big; rsync -a --exclude '*.sst' --exclude BALLAST --exclude logs . {R}/; for n in n?; do ln $n/data/*.sst {R}/$n/data/; {binary} adopt {R}/$n; done; sync")
+    R = D + "/run"; sh(f"rm -rf {R} {D}/state {D}/rd {D}/o.json; mkdir {R}; cd {D}/big; tar c --exclude '*.sst' --exclude BALLAST --exclude logs . | tar x -C {R}; for n in n?; do ln $n/data/*.sst {R}/$n/data/; {binary} adopt {R}/$n; done; sync")
     env = dict(os.environ, **dict(("LL_" + a if not a.startswith(("GO", "MALLOC")) else a).split("=", 1) for a in rest if a[0] != "-"))
     warm = int(os.environ.get("WARM", 12))
     b = sp.Popen([binary, "bench", "steady", *F, "--dir", R, "--loaded", "--unchanged", *([] if name == "nocap" else ["--memory-cap", CAP]), "--rate", rate, "--duration", f"{secs}s", "--warmup", f"{warm}s", "--json", D + "/o.json", "--", *[a for a in rest if a[0] == "-"]], env=env, stdout=open(D + "/out", "w"), stderr=sp.STDOUT)

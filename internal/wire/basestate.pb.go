@@ -1363,7 +1363,7 @@ type BaseState struct {
 	Dirty *DirtyLog `protobuf:"bytes,42,opt,name=dirty,proto3" json:"dirty,omitempty"`
 	// While it is a child that does not yet serve: how far it has come with each parent.
 	Copies []*Copy `protobuf:"bytes,43,rep,name=copies,proto3" json:"copies,omitempty"`
-	// An era fell due where none can begin: behind a fence, or in a child that was not yet filled.
+	// An era fell due where none can begin: behind a seal, or in a child that was not yet filled.
 	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
 	// How many eras the shard's ancestors had begun, along the line that has the most.
 	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
@@ -1689,7 +1689,7 @@ type Copy struct {
 	ReadAt *Position `protobuf:"bytes,5,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// The number of the parent's oldest epoch, which stays the same while it keeps a dirty log.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set once the parent is fenced, and the child has all its rows. `read_at` is then the parent's last position.
+	// Set once the parent is sealed, and the child has all its rows. `read_at` is then the parent's last position.
 	Final *Final `protobuf:"bytes,7,opt,name=final,proto3" json:"final,omitempty"`
 	// The times in the request ids whose results have expired, and in those that are kept.
 	Expired []*api.TimeSpan `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`
@@ -1944,7 +1944,7 @@ func (x *Final) GetMovedOrders() uint64 {
 type Pull struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Copy                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The child is in no hurry, so a parent that is not yet fenced waits a little for that.
+	// The child is in no hurry, so a parent that is not yet sealed waits a little for that.
 	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2637,8 +2637,14 @@ type Load struct {
 	TableVersion uint64                 `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// As in Commit.
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// A Row for each: the encoded key, and the Document.
-	Records       []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// Before data format 6, a Row for each: the encoded key, and the Document.
+	Records []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// A kv.Table of the shard's rows as they are stored. It fits only if the command's LSN is the version that it gives them.
+	Table   []byte  `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Version api.LSN `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// How many of its records are new, and a key that none is above.
+	Added         uint64 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
+	LastKey       []byte `protobuf:"bytes,7,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2694,6 +2700,34 @@ func (x *Load) GetRecords() []*Row {
 	return nil
 }
 
+func (x *Load) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Load) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Load) GetAdded() uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *Load) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
 // TxnCommand is what a transaction logs at a base shard. At most one of the first three fields is set.
 type TxnCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2705,6 +2739,8 @@ type TxnCommand struct {
 	Decision *TxnDecision `protobuf:"bytes,4,opt,name=decision,proto3" json:"decision,omitempty"`
 	// Decisions that every participant has applied.
 	Forget []*TxnID `protobuf:"bytes,5,rep,name=forget,proto3" json:"forget,omitempty"`
+	// The branch that is resolved has its moves recorded, even if it was prepared before data format 6.
+	RecordsMoves bool `protobuf:"varint,60,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	// The leader's timeline.
 	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2774,6 +2810,13 @@ func (x *TxnCommand) GetForget() []*TxnID {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *TxnCommand) GetRecordsMoves() bool {
+	if x != nil {
+		return x.RecordsMoves
+	}
+	return false
 }
 
 func (x *TxnCommand) GetTimeline() uint64 {
@@ -3117,18 +3160,23 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"dropFromUs\x12#\n" +
 	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\x129\n" +
 	"\flower_floors\x18\x06 \x03(\v2\x16.ledgerline.wire.FloorR\vlowerFloors\x123\n" +
-	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"w\n" +
+	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"\xe1\x01\n" +
 	"\x04Load\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\"\xb6\x02\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\fR\x05table\x12!\n" +
+	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x14\n" +
+	"\x05added\x18\x06 \x01(\x04R\x05added\x12\x19\n" +
+	"\blast_key\x18\a \x01(\fR\alastKey\"\xdb\x02\n" +
 	"\n" +
 	"TxnCommand\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\aprepare\x128\n" +
 	"\aresolve\x18\x02 \x01(\v2\x1e.ledgerline.wire.TxnResolutionR\aresolve\x122\n" +
 	"\x06commit\x18\x03 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\x06commit\x128\n" +
 	"\bdecision\x18\x04 \x01(\v2\x1c.ledgerline.wire.TxnDecisionR\bdecision\x12.\n" +
-	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12\x1a\n" +
+	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12#\n" +
+	"\rrecords_moves\x18< \x01(\bR\frecordsMoves\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x86\x02\n" +
 	"\tTxnBranch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x12'\n" +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -28,7 +29,7 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 		return nil
 	case n < 30 && len(l.machines) > 3:
 		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart,
-			(*contest).forgetFence)
+			(*contest).forgetSeal)
 	case n < 45:
 		strike = oneOf(l.schedule, (*contest).giveUpMidStep, (*contest).giveUpMidStep, (*contest).giveUpWholeShard)
 	case n < 50 && len(l.machines) > 3:
@@ -129,7 +130,7 @@ func (w *world) forgetAcrossChanges(shard api.ShardID, happen func() bool) (stru
 	return struck
 }
 
-// forgetCutover sets an index shard back to when the parents were its sources. They may have been removed since.
+// forgetCutover rolls an index shard back to when the parents were its sources. They may have been removed since.
 func (c *contest) forgetCutover() {
 	table, shard := users, c.anyShard().GetId()
 	if l := c.newListing(merchants); l != nil && c.chance(50) {
@@ -202,7 +203,7 @@ func (w *world) versionsIn(table string) map[any]api.LSN {
 	return versions
 }
 
-// forgetStart sets a child back to before it served. One of its replicas lags, so its parents are still there.
+// forgetStart rolls a child back to before it served. One of its replicas lags, so its parents are still there.
 func (c *contest) forgetStart() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
 	if l := c.newListing(merchants); l != nil {
@@ -224,8 +225,8 @@ func (c *contest) forgetStart() {
 	})
 }
 
-// forgetFence sets a parent back to before its fence, while its children may serve.
-func (c *contest) forgetFence() {
+// forgetSeal rolls a parent back to before its seal, while its children may serve.
+func (c *contest) forgetSeal() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
 	if l := c.newListing(merchants); l != nil {
 		l.step()
@@ -239,7 +240,7 @@ func (c *contest) forgetFence() {
 	parent := oneOf(c.schedule, step.Parents...).Shard
 	c.forgetAcrossChanges(parent, func() bool {
 		r.holdingCutovers = false
-		return c.awaitStage(table, fenced, func(at api.ShardID) bool { return at == parent }) != nil
+		return c.awaitStage(table, sealed, func(at api.ShardID) bool { return at == parent }) != nil
 	})
 }
 
@@ -255,7 +256,7 @@ func (c *contest) restoreAroundCutover() {
 	}
 	early := c.copyDisks(c.holders(api.CatalogShard))
 	unaware := c.copyDisks(c.machines)
-	if c.awaitStage(table, oneOf(c.schedule, fenced, serving), anyShard) == nil {
+	if c.awaitStage(table, oneOf(c.schedule, sealed, serving), anyShard) == nil {
 		return
 	}
 	backups := c.copyDisks(c.machines)
@@ -395,7 +396,8 @@ func (c *contest) orphanChild() {
 	if step == nil {
 		return
 	}
-	child := oneOf(c.schedule, step.Children...).Shard
+	hashes := oneOf(c.schedule, step.Children...)
+	child := hashes.Shard
 	early := c.copyDisks(c.holders(child))
 	lastCopies := c.replicasOn(step.Parents, early)
 	if !c.wait(10*time.Second, func() bool { return c.view.Shard(step.Parents[0].Shard) == nil }) {
@@ -407,13 +409,30 @@ func (c *contest) orphanChild() {
 	c.stats.Reshards.Disasters++
 	c.putBack(mixed)
 	c.bootAll(mixed)
-	if c.sleep(10 * time.Second); slices.Contains(c.orphans(c.reports()), child) {
+	c.sleep(10 * time.Second)
+	if orphans := c.orphans(c.reports()); slices.Contains(orphans, child) {
 		c.stats.Reshards.Orphans++
-		c.checkLastCopies(child, lastCopies)
+		// The child may itself have been split or merged before the later disks were copied. The parents are then
+		// no last copies, unless a shard that has taken its place lacks the records too.
+		for _, heir := range c.view.Table(c.view.Shard(child).Table).Ranges {
+			if slices.Contains(orphans, heir.Shard) && c.hasHashesOf(heir.Shard, step, hashes) {
+				c.checkLastCopies(heir.Shard, lastCopies)
+			}
+		}
 	}
 	c.putBack(later)
 	c.bootAll(later)
 	c.sleep(3 * time.Second)
+}
+
+// hasHashesOf reports whether a shard among its table's ranges has any hash of one of a step's children.
+func (w *world) hasHashesOf(id api.ShardID, step *api.ReshardStep, child *api.Range) bool {
+	last := step.Last
+	if next := slices.Index(step.Children, child) + 1; next < len(step.Children) {
+		last = step.Children[next].Start - 1
+	}
+	span := schema.SpanOf(w.view.Table(w.view.Shard(id).Table), id)
+	return span.First <= last && span.Last >= child.Start
 }
 
 type placedReplica struct {

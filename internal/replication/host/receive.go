@@ -99,7 +99,7 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 		Write: req.Writes() || req.Bulk(), Backlog: w.lane.Backlog(),
 		Light: func() bool { return w.light(req.Account) },
 	}
-	if arrival.Write {
+	if arrival.Write && req.Class() != cause.Export {
 		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()
 	}
 	admitted, refusal := w.admission.Admit(arrival)
@@ -136,7 +136,7 @@ func (h *Host) ReceiveOn(lane int, from api.NodeID, data []byte) error {
 	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
 		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
 	}
-	frame.post(h.answerRounds(h.workers[lane].endpoint, from, h.fence(from, &frame.Frame)))
+	frame.post(h.answerRounds(h.workers[lane].endpoint, from, h.filter(from, &frame.Frame)))
 	return nil
 }
 

@@ -109,8 +109,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
-	case req.GetTestify() != nil:
-		r.testify(req)
+	case req.GetListPending() != nil:
+		r.listPending(req)
 	case r.leadsAloneAfterAbsence():
 		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
@@ -387,10 +387,6 @@ func (e env) resumeWith(req *shard.Request, work func()) {
 
 func (e env) Charge(req *shard.Request, work func()) {
 	e.r.set.Meter.Resume(e.r.shard, req, work)
-}
-
-func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
-	return e.r.set.Lane.RestAfter(account, took)
 }
 
 func (e env) After(d time.Duration, f func()) {

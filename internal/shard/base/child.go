@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -41,7 +42,7 @@ func newChild(m *machine, term shard.Term) *child {
 func (c *child) Serve(req *shard.Request) {
 	if c.serving != nil {
 		c.serving.Serve(req)
-	} else if req.GetTestify() != nil {
+	} else if req.GetListPending() != nil {
 		req.Reply(&wire.Reply{}) // It has no attempts to list.
 	} else if !c.readEarly(req) {
 		c.early = append(c.early, req)
@@ -95,7 +96,7 @@ func (c *child) next() {
 	case c.caughtUp || step.Cutover != 0 || slices.ContainsFunc(c.state.Copies, func(from *wire.Copy) bool { return from.Behind > 0 }):
 		c.round(step, func() {})
 	default:
-		c.term.Steady(func(finish func()) { c.round(step, finish) })
+		c.term.Schedule(cause.Copy, nil, func(finish func()) { c.round(step, finish) })
 	}
 }
 

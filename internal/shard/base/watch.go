@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 		more, trimmed := ask.Start != api.ChangesRequest_NOW, l.trimmed(changefeed.Span(from))
 		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: more, Trimmed: trimmed})
 	case from.Snapshot != nil:
-		l.term.Background(func(finish func()) { l.term.Charge(req, func() { ws.readChanges(req, finish) }) })
+		l.term.Schedule(cause.Export, req, func(finish func()) { ws.readChanges(req, finish) })
 	case ask.Backup && ask.UntilUs > s.TimeUs:
 		l.propose(&wire.BaseCommand{Advance: &wire.Advance{TimeUs: ask.UntilUs, Timeline: l.newTimeline()}}, func(any) {
 			l.term.After(0, func() { ws.watch(req, ask) })
@@ -129,7 +130,7 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 	ask := req.GetChanges()
 	from, absent := ask.From, changefeed.Absent(l.table, ask.Backup)
 	switch view := l.term.View(); {
-	case l.fencing, l.table.Dropping && !l.outlastsDrop(req):
+	case l.sealing, l.table.Dropping && !l.outlastsDrop(req):
 		return l.gone()
 	case from == nil || from.First > from.Last || from.TimeUs < 0 || !l.ownsSpan(changefeed.Span(from)):
 		return api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)

@@ -5,7 +5,8 @@
 // are due, then its owner's flush, which sends and stores what the turn produced.
 // So the busier a lane is, the larger its batches grow, with no delay added to
 // an idle one. Lookups do not wait for a long turn: they are urgent, and the lane
-// yields to them between its other events.
+// yields to them between its other events. Work that can wait gets a share of the
+// time, by its class (classes.go).
 //
 // Code on a lane needs no locks, and is deterministic given the order of posts
 // and the clock. A Loop gives it its turns (loop.go).
@@ -32,6 +33,8 @@ type Lane struct {
 	Clock
 	// Vital lets this lane take its turns in the middle of the long turns of others on its loop.
 	Vital bool
+	// OffloadRead runs the reads that requests wait for. It is the lane's ordinary offload, unless it is set before the first turn.
+	OffloadRead func(work func())
 
 	rand    *rand.Rand
 	offload func(work func())
@@ -52,7 +55,10 @@ type Lane struct {
 
 	timers timers
 	timerN uint64
-	pacer
+	clients
+	jobs      []*jobQueue
+	allowance allowance
+	diskReads [cause.Write + 1]readQueue
 	delays
 	causes cause.Counter
 }
@@ -66,9 +72,9 @@ type Owner interface {
 
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
-	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner}
-	l.Reads = Share{lane: l, post: l.PostUrgent, limit: readTime, class: cause.Lookup}
-	l.Writes = Share{lane: l, post: l.Post, limit: writeTime, class: cause.Write}
+	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, OffloadRead: offload, owner: owner}
+	l.Reads = Share{lane: l, post: l.PostUrgent, limit: classes[cause.Lookup].turnTime, class: cause.Lookup}
+	l.Writes = Share{lane: l, post: l.Post, limit: classes[cause.Write].turnTime, class: cause.Write}
 	l.publishTimers()
 	p.lanes = append(p.lanes, l)
 	return l
@@ -108,14 +114,6 @@ func (l *Lane) Offload(work, done func()) {
 	l.offload(func() {
 		work()
 		l.Post(done)
-	})
-}
-
-// OffloadUrgent is Offload for a step of a lookup: done overtakes the lane's other events.
-func (l *Lane) OffloadUrgent(work, done func()) {
-	l.offload(func() {
-		work()
-		l.PostUrgent(done)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -72,6 +73,16 @@ func (in *Ingester) UnloggedMoves(value []byte) (moves []*wire.Move) {
 	return moves
 }
 
+// recordEarlierMoves takes mutations that have just arrived. Their source may have been at data format 5, and this shard is
+// already giving out the cursors of exact walks.
+func (in *Ingester) recordEarlierMoves(fresh []*wire.Mutation) {
+	for _, change := range fresh {
+		if change.Reorders && !version.Lacks(in.term.View().Format, version.Format6) {
+			change.Recorded = true
+		}
+	}
+}
+
 // Prefetch returns the engine's reads for a query's first page, or nil.
 func (in *Ingester) Prefetch(p *schema.Plan) func(kv.Reader) { return in.cache.Prefetch(p) }
 
@@ -87,8 +98,8 @@ func (in *Ingester) makeVisible(b *batch) {
 	s.queued--
 	in.listener.Visible(b.feed.Mutations)
 	in.advance(s, b.feed.Through, b.fetched) // Those whom this wakes may have the batch recycled.
-	if s.fence != nil {
-		in.cutOverIfReady(s.fence)
+	if s.seal != nil {
+		in.cutOverIfReady(s.seal)
 	} else if !s.inStep {
 		in.fetchIfNeeded(s)
 	}

@@ -74,7 +74,7 @@ def run(name, binary, rate, secs, rest):
 match sys.argv[1]:
     case "load":
         say(sh(f"{sys.argv[2]} bench load {' '.join(F)} --dir {D}/big --restore-load -- --memory 6GiB --log-retain 128MiB 2>&1 | tail -1; rm {D}/big/n?/BALLAST; du -sm {D}/big | cut -f1; df -m {D} | tail -1; lscpu | grep 'Model name' | tr -s ' '").strip())
-    case "settle": sh(f"{sys.argv[2]} bench steady {' '.join(F)} --dir {D}/big --loaded --unchanged --mix login=1 --rate 10 --warmup 0s --duration {sys.argv[3]}s -- --memory {int(CAP[:-3]) // 2}MiB; rm {D}/big/n?/BALLAST; sync")
+    case "settle": sh(f"for n in {D}/big/n?; do {sys.argv[2]} adopt $n; done; {sys.argv[2]} bench steady {' '.join(F)} --dir {D}/big --loaded --unchanged --mix login=1 --rate 10 --warmup 0s --duration {sys.argv[3]}s -- --memory {int(CAP[:-3]) // 2}MiB; rm {D}/big/n?/BALLAST; sync")
     case "run": run(*sys.argv[2:5], int(sys.argv[5]), sys.argv[6:])
     case "next":
         text = open(D + "/report").read(); print("\n" * 3 + text[:1950]); open(D + "/report", "w").write(text[1950:])

@@ -53,6 +53,18 @@ func (l *Lane) adjustAllowance() {
 		wait/max(easyWait.Seconds(), easySlowdown*a.calmWait),
 		l.Delay().Seconds()/max(easyDelay.Seconds(), easySlowdown*a.calmDelay),
 	)
+	strain /= trialEasy
+	if used {
+		Trace("share", a.share)
+		Trace("wait", wait*1e3)
+		Trace("delay", l.Delay().Seconds()*1e3)
+		if l.load.Behind {
+			Trace("behind", 1)
+		}
+		if l.load.EngineBehind {
+			Trace("engine", 1)
+		}
+	}
 	if l.load.Behind || l.load.Refused > 0 || l.load.EngineBehind {
 		strain = maxStrain
 	}

@@ -96,7 +96,7 @@ func (l *Lane) leftOver(uint64) float64 { return IdleShare / max(l.open, 1) }
 // whatClientsBear is for work that somebody waits for (allowance.go).
 func (l *Lane) whatClientsBear(uint64) float64 {
 	l.allowance.usedUntil = l.Now() + bulkEndsAfter
-	return max(l.leftOver(0), l.allowance.share)
+	return max(l.leftOver(0), l.allowance.share, trialFloor)
 }
 
 // forReplicas is for the copies that new replicas get. A shard that lacks one is more urgent than a build, and the copy must

@@ -59,6 +59,10 @@ func (l *Lane) startJob(q *jobQueue, job pacedJob) {
 		}
 		finished = true
 		rest := time.Duration(float64(l.Now()-began) * max(1/l.Allowance(q.class, q.account)-1, 0))
+		if q.class == cause.Bulk {
+			Trace("job", (l.Now()-began).Seconds()*1e3)
+			Trace("rest", min(rest, c.longestRest).Seconds()*1e3)
+		}
 		l.After(min(rest, c.longestRest), func() {
 			q.running--
 			l.startJobs(q)

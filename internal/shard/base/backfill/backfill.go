@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -205,6 +206,12 @@ func (f *Backfiller) endChunk(s *scanner, c *chunk) {
 		}
 		s.builds = slices.DeleteFunc(s.builds, func(id api.BuildID) bool { return id == d.build.Build })
 		f.addScanner(&scanner{builds: []api.BuildID{d.build.Build}, cursor: s.cursor, alone: true}, max(d.nextAt-f.term.Now(), scanRetry))
+	}
+	sched.Trace("destwait", wait.Seconds()*1e3)
+	if !c.deliveries[0].failed {
+		sched.Trace("rows", float64(c.read))
+	} else {
+		sched.Trace("failed", 1)
 	}
 	s.cursor, s.alone = c.cursor, false
 	f.queueChunk(s, wait)

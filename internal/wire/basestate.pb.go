@@ -1945,7 +1945,11 @@ type Pull struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Copy                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The child is in no hurry, so a parent that is not yet sealed waits a little for that.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// From data format 6 on: the answer may have a table.
+	Tables bool `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`
+	// The child's lane has next to no clients, so a large answer would hold up nobody there.
+	Idle          bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1994,6 +1998,20 @@ func (x *Pull) GetWait() bool {
 	return false
 }
 
+func (x *Pull) GetTables() bool {
+	if x != nil {
+		return x.Tables
+	}
+	return false
+}
+
+func (x *Pull) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
 // Pulled has rows as the child is to store them.
 type Pulled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2003,6 +2021,8 @@ type Pulled struct {
 	Changed []*Row `protobuf:"bytes,2,rep,name=changed,proto3" json:"changed,omitempty"`
 	// Rows that are new to it.
 	Scanned []*Row `protobuf:"bytes,3,rep,name=scanned,proto3" json:"scanned,omitempty"`
+	// More of those, as a kv.Table: the records and their patches, tombstones and local entries.
+	Table []byte `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	// The parent has more to send at once.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// The child's share of the next entries in the parent's trail.
@@ -2058,6 +2078,13 @@ func (x *Pulled) GetChanged() []*Row {
 func (x *Pulled) GetScanned() []*Row {
 	if x != nil {
 		return x.Scanned
+	}
+	return nil
+}
+
+func (x *Pulled) GetTable() []byte {
+	if x != nil {
+		return x.Table
 	}
 	return nil
 }
@@ -2637,8 +2664,14 @@ type Load struct {
 	TableVersion uint64                 `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// As in Commit.
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// A Row for each: the encoded key, and the Document.
-	Records       []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// Before data format 6, a Row for each: the encoded key, and the Document.
+	Records []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// A kv.Table of the shard's rows as they are stored. It fits only if the command's LSN is the version that it gives them.
+	Table   []byte  `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Version api.LSN `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// How many of its records are new, and a key that none is above.
+	Added         uint64 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
+	LastKey       []byte `protobuf:"bytes,7,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2723,34 @@ func (x *Load) GetTimeline() uint64 {
 func (x *Load) GetRecords() []*Row {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *Load) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Load) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Load) GetAdded() uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *Load) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
 	}
 	return nil
 }
@@ -3073,14 +3134,17 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12%\n" +
 	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\x12$\n" +
 	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\x12!\n" +
-	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"E\n" +
+	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"q\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xd5\x01\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
+	"\x06tables\x18\x03 \x01(\bR\x06tables\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xeb\x01\n" +
 	"\x06Pulled\x12%\n" +
 	"\x02to\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x02to\x12.\n" +
 	"\achanged\x18\x02 \x03(\v2\x14.ledgerline.wire.RowR\achanged\x12.\n" +
-	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x12\n" +
+	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\fR\x05table\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x120\n" +
 	"\x05trail\x18\xb7\x02 \x03(\v2\x19.ledgerline.v1.TrailEntryR\x05trail\"-\n" +
 	"\x03Row\x12\x10\n" +
@@ -3126,11 +3190,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"dropFromUs\x12#\n" +
 	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\x129\n" +
 	"\flower_floors\x18\x06 \x03(\v2\x16.ledgerline.wire.FloorR\vlowerFloors\x123\n" +
-	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"w\n" +
+	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"\xe1\x01\n" +
 	"\x04Load\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\"\xdb\x02\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\fR\x05table\x12!\n" +
+	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x14\n" +
+	"\x05added\x18\x06 \x01(\x04R\x05added\x12\x19\n" +
+	"\blast_key\x18\a \x01(\fR\alastKey\"\xdb\x02\n" +
 	"\n" +
 	"TxnCommand\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\aprepare\x128\n" +

@@ -88,6 +88,27 @@ func TestAPeerWithFastHeartbeatsIsMissedSoonerUnlessItHasLatelyBeenLate(t *testi
 	}
 }
 
+func TestAPeerWithFastHeartbeatsIsMissedOnlyAtASecondLook(t *testing.T) {
+	const stall = 80 * time.Millisecond
+	fast := &wire.PeerHeartbeat{Run: 20, Hearing: true, Fast: true}
+	n := newNode()
+	for range 10 {
+		n.now += FastInterval
+		n.Heard(2, fast, n.now)
+		n.Tick(n.now)
+	}
+	n.now += stall
+	n.Tick(n.now)
+	if n.peers[2].Down {
+		t.Fatal("it is blamed before this node has read its sockets")
+	}
+	n.now = n.Deadline(n.now)
+	n.CheckSilence(n.now)
+	if !n.peers[2].Down {
+		t.Error("it is still up")
+	}
+}
+
 func TestANodeDoesNotBlameItsPeersForItsOwnPause(t *testing.T) {
 	n := newNode()
 	n.now += time.Minute
@@ -125,29 +146,18 @@ func TestANodeThatIsNotWatchedIsSuspectedForAWhileAfterItsConnectionBreaks(t *te
 	}
 }
 
-func TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood(t *testing.T) {
+func TestANodeIsUnreadyForAsLongAsThatIsNoted(t *testing.T) {
 	n := newNode()
-	// everySecond notes something for a while, and returns what the peers were told after the last time.
-	everySecond := func(note func(time.Duration), d time.Duration) bool {
-		for range d / time.Second {
-			n.live(time.Second-2*Interval, nil)
-			note(n.now)
-			n.syncs[len(n.syncs)-1](n.now) // A node whose disk is stuck sends nothing.
-			n.live(2*Interval, nil)
+	for range 60 {
+		n.live(time.Second-2*Interval, nil)
+		if n.saidBehind {
+			t.Fatal("it stays unready")
 		}
-		return n.saidBehind
-	}
-	for range 2 {
-		if !everySecond(n.NoteBacklog, backlogCountsFor) {
-			t.Error("a new backlog does not count")
+		n.NoteUnready(n.now)
+		n.syncs[len(n.syncs)-1](n.now) // A node whose disk is stuck sends nothing.
+		if n.live(2*Interval, nil); !n.saidBehind {
+			t.Fatal("a detour has ceased to count")
 		}
-		if everySecond(n.NoteBacklog, time.Second) || everySecond(n.NoteBacklog, time.Minute) {
-			t.Error("a backlog counts for ever")
-		}
-		n.live(backlogEndsAfter, nil)
-	}
-	if !everySecond(n.NoteUnready, time.Minute) {
-		t.Error("a detour has ceased to count")
 	}
 }
 

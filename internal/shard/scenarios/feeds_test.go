@@ -83,7 +83,7 @@ func TestWhileIndexingIsHeldBackNothingWrongIsSaid(t *testing.T) {
 	refusal := orders.list(cat.token()).gets(api.Error_NOT_CURRENT).reply.Error
 	s.expect(refusal.GetLagMs() >= 5000 && refusal.RetryAfterMs > 0, "the refusal is %v", refusal)
 
-	s.closeOrder("bob").succeedsWithoutItsPush()
+	s.closeOrder("bob").succeedsAtOnce()
 	lag := orders.list().shows().lag()
 	s.expect(lag >= s.Now()-since-moment && lag < s.Now()-since+time.Second, "lag is %v after %v", lag, s.Now()-since)
 
@@ -228,6 +228,17 @@ func TestASlowIndexRefusesWritesBeforeItsLagPassesTwoSeconds(t *testing.T) {
 	s.expect(len(outcomes) == 2 && outcomes[api.Error_OVERLOADED] > 0 && outcomes[ok] >= 600, "outcomes: %v", outcomes)
 	s.Run(2 * time.Second)
 	s.open("ann", 1).succeedsAtOnce()
+}
+
+func TestAnIndexThatIsBrieflyBehindRefusesNoWrite(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.indexOptions.MaxChangesPerSecond = 100 })
+	s.ready(openOrders())
+	for range 2 {
+		for _, w := range s.flood(200, 700*time.Millisecond, func() {}) {
+			w.succeeds()
+		}
+		s.Run(5 * time.Second)
+	}
 }
 
 // The first draft throttled on lag, which one dead base shard raises without end.

@@ -196,7 +196,9 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
 }
 
-func (c *Controller) familiar(offered float64) bool { return offered < familiarFactor*c.carried }
+func (c *Controller) familiar(offered float64) bool { return offered < trialFamiliar*c.carried }
+
+var trialFamiliar = sched.Env("LL_FAMILIAR", familiarFactor)
 
 // bears takes a tick, and reports whether the load is familiar and its delay has yet to become unbearable.
 func (c *Controller) bears(now, delay time.Duration, offered float64) bool {

@@ -2815,11 +2815,11 @@ type PeerHeartbeat struct {
 	// The sender is idle, and its next heartbeat will come later than usual.
 	Resting bool           `protobuf:"varint,265,opt,name=resting,proto3" json:"resting,omitempty"`
 	Disk    api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
-	// The sender has a backlog of work, and is in no state to take leadership back.
+	// The sender is in no state to take a leadership that can stay where it is.
 	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The sender refuses writes, or its engine is close to that. Bulk work that it replicates should slow down.
 	Strained bool `protobuf:"varint,255,opt,name=strained,proto3" json:"strained,omitempty"`
-	// The sender has time to lead more, so a node that is behind may lend it leaderships.
+	// Programs of data format 5 set this if they have time to lead more. Later ones send `lanes`.
 	AtEase bool `protobuf:"varint,316,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
 	// What each of the sender's lanes could lead. It is left out while none is late or has a limit.
 	Lanes []*LaneRoom `protobuf:"bytes,16,rep,name=lanes,proto3" json:"lanes,omitempty"`

@@ -18,8 +18,8 @@ type overworked struct {
 	lastID int64
 }
 
-func newOverworked(t *testing.T) *overworked {
-	w := &overworked{world: plainWorld(t, 1, func(s *settings) { s.networkDelay = 16 * time.Millisecond })}
+func newOverworked(t *testing.T, networkDelay time.Duration) *overworked {
+	w := &overworked{world: plainWorld(t, 1, func(s *settings) { s.networkDelay = networkDelay })}
 	create := &api.CreateTable{Name: users, Key: []string{"id"}, Shards: overworkedShards}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func() {})
 	w.await("the table", func() bool { return w.altering == 0 })
@@ -61,8 +61,20 @@ func (w *overworked) labour() {
 }
 
 func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
+	onQuickAndSlowNetworks(t, cedeUntilRecovered)
+}
+
+func onQuickAndSlowNetworks(t *testing.T, play func(*testing.T, *overworked)) {
 	t.Parallel()
-	w := newOverworked(t)
+	for _, delay := range []time.Duration{100 * time.Microsecond, 5 * time.Millisecond, 16 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			play(t, newOverworked(t, delay))
+		})
+	}
+}
+
+func cedeUntilRecovered(t *testing.T, w *overworked) {
 	atFirst := w.ledBy(w.slow)
 	least := atFirst
 	for slowUntil := w.now + 11*time.Second; w.now < slowUntil && w.err == nil; {
@@ -79,8 +91,10 @@ func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
 
 // A new process has ceded nothing, and as a follower it is at ease. So only its peers can spare it.
 func TestASlowNodeThatRestartsTakesBackOnlyWhatItCanLead(t *testing.T) {
-	t.Parallel()
-	w := newOverworked(t)
+	onQuickAndSlowNetworks(t, restartSlowNode)
+}
+
+func restartSlowNode(t *testing.T, w *overworked) {
 	atFirst := w.ledBy(w.slow)
 	w.slow.crash(false)
 	w.await("others to lead", func() bool { return w.ledBy(w.slow) == 0 })

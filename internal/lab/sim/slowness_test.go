@@ -77,11 +77,9 @@ func TestAShardThatSlowsEveryLeaderStaysWhereItIs(t *testing.T) {
 		for _, p := range w.processes() {
 			sick += int(min(p.host.Causes().Changed(cause.HandOverSick), 1))
 		}
-		var broken error
 		if moves > 2 {
-			broken = fmt.Errorf("at a delay of %v, %d nodes fell sick and the leader moved %d times in 30 s", delay, sick, moves)
+			t.Errorf("at a delay of %v, %d nodes fell sick and the leader moved %d times in 30 s", delay, sick, moves)
 		}
-		xfail.Known(t, "nodes fall sick in turn", broken)
 	}
 }
 

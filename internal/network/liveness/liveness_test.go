@@ -146,29 +146,18 @@ func TestANodeThatIsNotWatchedIsSuspectedForAWhileAfterItsConnectionBreaks(t *te
 	}
 }
 
-func TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood(t *testing.T) {
+func TestANodeIsUnreadyForAsLongAsThatIsNoted(t *testing.T) {
 	n := newNode()
-	// everySecond notes something for a while, and returns what the peers were told after the last time.
-	everySecond := func(note func(time.Duration), d time.Duration) bool {
-		for range d / time.Second {
-			n.live(time.Second-2*Interval, nil)
-			note(n.now)
-			n.syncs[len(n.syncs)-1](n.now) // A node whose disk is stuck sends nothing.
-			n.live(2*Interval, nil)
+	for range 60 {
+		n.live(time.Second-2*Interval, nil)
+		if n.saidBehind {
+			t.Fatal("it stays unready")
 		}
-		return n.saidBehind
-	}
-	for range 2 {
-		if !everySecond(n.NoteBacklog, backlogCountsFor) {
-			t.Error("a new backlog does not count")
+		n.NoteUnready(n.now)
+		n.syncs[len(n.syncs)-1](n.now) // A node whose disk is stuck sends nothing.
+		if n.live(2*Interval, nil); !n.saidBehind {
+			t.Fatal("a detour has ceased to count")
 		}
-		if everySecond(n.NoteBacklog, time.Second) || everySecond(n.NoteBacklog, time.Minute) {
-			t.Error("a backlog counts for ever")
-		}
-		n.live(backlogEndsAfter, nil)
-	}
-	if !everySecond(n.NoteUnready, time.Minute) {
-		t.Error("a detour has ceased to count")
 	}
 }
 

@@ -116,7 +116,7 @@ func TestOnlyTheSlowNodeIsSickAndOnlyForAWhile(t *testing.T) {
 			w.expect(t, 1200*time.Millisecond, 2)
 			w.expect(t, 10*time.Second, 2)
 			ail(w.nodes[1], -40*time.Millisecond)
-			w.run(firstRest)
+			w.run(rest)
 			w.expect(t, Interval, 2)
 			w.run(2 * time.Second)
 			w.expect(t, 10*time.Second)
@@ -151,27 +151,8 @@ func TestOfTwoSlowPeersOnlyOneActs(t *testing.T) {
 	w := newWard(7)
 	w.run(time.Second)
 	w.nodes[2].sync, w.nodes[4].sync = 50*time.Millisecond, 50*time.Millisecond
-	w.run(2*time.Second + firstRest)
+	w.run(2*time.Second + rest)
 	w.expect(t, 10*time.Second, 3)
-}
-
-func TestANodeThatIsSlowWheneverItLeadsRestsEverLonger(t *testing.T) {
-	w := newWard(3)
-	p, relapses := w.nodes[0], 0
-	for w.now < 5*time.Minute {
-		was := p.Sick()
-		w.run(Interval)
-		p.delay = 40 * time.Millisecond
-		if p.Sick() {
-			p.delay = step
-		}
-		if p.Sick() && !was {
-			relapses++
-		}
-	}
-	if relapses > 7 {
-		t.Errorf("it fell sick %d times in five minutes", relapses)
-	}
 }
 
 // Its peers stop echoing the node with the fast clock, so all that it knows of round trips is from before they grew.
@@ -204,21 +185,6 @@ func TestARestEndsWhenAPeerTurnsSlow(t *testing.T) {
 	}
 }
 
-func TestARestThatIsCutShortDoesNotLengthenTheNext(t *testing.T) {
-	var s sickness
-	now := time.Duration(0)
-	for turn := range 24 { // A peer with a lower id is slow in every other window.
-		now += window
-		s.note(true, turn%2 == 1, now)
-	}
-	for end := now + 2*firstRest; now < end; now += window {
-		s.note(false, true, now)
-	}
-	if s.sick {
-		t.Errorf("one spell of five seconds has earned a rest of %v", s.rest)
-	}
-}
-
 // On a machine that they share with other work, nodes are slow in turn. Whoever then waits for a shard to have its preferred leader waits for a rest.
 func TestNodesThatAreSlowInTurnRestForNoLongerThanThatLasted(t *testing.T) {
 	const spell, spells = 1500 * time.Millisecond, 20
@@ -244,30 +210,6 @@ func TestANodeThatIsBeingRebuiltMakesNoLoadedPeerLookSlow(t *testing.T) {
 	w.nodes[2].SetCatchingUp(false)
 	if sick := w.run(2 * time.Second); len(sick) == 0 {
 		t.Error("once it has caught up, it is still no measure for them")
-	}
-}
-
-// Whichever node leads a hot shard is late, and the first has a slow network then as well.
-func TestLoadedNodesDoNotPassAHotShardRound(t *testing.T) {
-	w := newWard(3)
-	for _, p := range w.nodes {
-		p.cpuShare = 0.45
-	}
-	w.run(time.Second)
-	leader, handOvers := 0, 0
-	for w.now < time.Minute {
-		w.nodes[leader].starved, w.nodes[0].delay = 8*time.Millisecond, step
-		if leader == 0 {
-			w.nodes[0].delay = 60 * time.Millisecond
-		}
-		w.run(Interval)
-		if next := slices.IndexFunc(w.nodes, func(p *patient) bool { return !p.Sick() }); next != leader {
-			w.nodes[leader].starved = 0
-			leader, handOvers = next, handOvers+1
-		}
-	}
-	if handOvers == 0 || handOvers > 5 {
-		t.Errorf("the shard was handed over %d times in a minute", handOvers)
 	}
 }
 

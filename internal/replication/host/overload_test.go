@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -142,11 +141,9 @@ func TestANodeCountsAsDownWhileItsEnginesWritesHang(t *testing.T) {
 func TestANodeWhoseReadsTakeASecondStopsLeading(t *testing.T) {
 	l := newServing(t)
 	l.Host.cfg.ReadsReturn = func() bool { return l.now%time.Second < shard.TickInterval }
-	var leads error
-	if l.pass(30*time.Second, 2, 3); !l.control.monitor.Sick() && !l.control.DiskStuck() {
-		leads = errors.New("it counts as well after 30 s")
+	if l.pass(30*time.Second, 2, 3); !l.control.monitor.Sick() || l.control.DiskStuck() {
+		t.Error("it is not sick after 30 s, or counts as down")
 	}
-	xfail.Known(t, "slow reads make no node sick", leads)
 }
 
 func TestANodeCountsAsDownWhileALaneHangs(t *testing.T) {

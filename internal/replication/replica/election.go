@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/replication/leadership"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -354,22 +355,18 @@ func (r *replica) leaderLost(step time.Duration) {
 	r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 }
 
-// rank returns how many live voters should campaign before this one. The
-// preferred leader is first; the rest rotate by shard, to share a dead node's load. A sick one is last.
+// rank returns how many live voters should campaign before this one, by their leadership.Order. A sick one is last.
 func (r *replica) rank() int {
 	voters := r.voters()
-	preferred := r.set.View().Shard(r.shard).GetPreferredLeader()
 	if r.set.Peer(r.set.Self).Sick {
 		return len(voters) * sickRanks
 	}
-	if preferred == r.set.Self {
-		return 0
-	}
-	rank, behind := 0, false
-	for i := range voters {
-		v := voters[(i+int(r.shard))%len(voters)]
-		behind = behind || v.Replica == r.id
-		if peer := r.set.Peer(v.Node); (!behind || v.Node == preferred) && !peer.Down && !peer.Sick {
+	rank := 0
+	for v := range leadership.Order(r.shard, r.set.View().Shard(r.shard).GetPreferredLeader(), voters) {
+		if v.Node == r.set.Self {
+			break
+		}
+		if peer := r.set.Peer(v.Node); !peer.Down && !peer.Sick {
 			rank++
 		}
 	}

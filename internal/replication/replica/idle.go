@@ -199,12 +199,11 @@ func (s *Set) wakeForView() {
 	}
 }
 
-// healthOf leaves out whether a node is behind with its work, since waking every replica would only add to that.
-// For the same reason it leaves out sickness, if the lane has many replicas.
+// healthOf leaves out whether a node is ready to lead, since a leader that waits for that stays awake.
+// It leaves out sickness if the lane has many replicas, since waking them all would only add to that.
 func (s *Set) healthOf(node api.NodeID) nodeHealth {
 	peer := s.Peer(node)
-	peer.Behind, peer.Since, peer.Sick = false, 0, peer.Sick && !s.hasMany()
-	peer.AtEase = false
+	peer.Unready, peer.Since, peer.Sick = false, 0, peer.Sick && !s.hasMany()
 	return nodeHealth{node, peer}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/replication/leadership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -15,6 +16,13 @@ type load struct {
 	count int
 	since time.Duration
 	last  *uint32
+	// recent follows it more closely, for the lane's own decisions.
+	recent leadership.Meter
+}
+
+func (l *load) add() {
+	l.count++
+	l.recent.Count()
 }
 
 func (r *replica) countLoad(req *wire.Request) {
@@ -22,7 +30,7 @@ func (r *replica) countLoad(req *wire.Request) {
 		return
 	}
 	if r.term.noteActivity(); isLoad(req) {
-		r.term.load.count++
+		r.term.load.add()
 	}
 }
 
@@ -40,7 +48,7 @@ func (l *load) low() bool {
 // perSecond returns the rate in the last whole window, or nil if there has been none.
 func (l *load) perSecond(now time.Duration) *uint32 {
 	if span := now - l.since; span >= loadWindow {
-		*l = load{since: now, last: new(uint32(time.Duration(l.count) * time.Second / span))}
+		l.count, l.since, l.last = 0, now, new(uint32(time.Duration(l.count)*time.Second/span))
 	}
 	return l.last
 }

@@ -161,6 +161,7 @@ const (
 	SickWakeUp
 	SickRetransmissions
 	SickStolenTime
+	SickReads
 	leaderChanges
 )
 
@@ -187,6 +188,7 @@ var leaderChangeTable = [leaderChanges]struct {
 	SickWakeUp:          {"wake_up", Sickness},
 	SickRetransmissions: {"retransmissions", Sickness},
 	SickStolenTime:      {"stolen_time", Sickness},
+	SickReads:           {"reads", Sickness},
 }
 
 func (c LeaderChange) String() string { return leaderChangeTable[c].name }

@@ -1,0 +1,83 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/replication/leadership"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Heartbeats carry how much more each lane of their sender could lead. Package leadership says what is made of that.
+
+// rooms has what the peers have last said. It is safe for concurrent use.
+type rooms struct {
+	// byNode has a []leadership.Room, by lane, for each peer that has some lane without ample room.
+	byNode sync.Map
+	// peerSick says that some peer is up and sick.
+	peerSick atomic.Bool
+}
+
+func (r *rooms) at(node api.NodeID, shard api.ShardID) leadership.Room {
+	stored, _ := r.byNode.Load(node)
+	if lanes, ok := stored.([]leadership.Room); ok {
+		return lanes[api.LaneOf(shard, len(lanes))]
+	}
+	return leadership.Ample
+}
+
+func (r *rooms) hear(node api.NodeID, said []*wire.LaneRoom) {
+	if len(said) == 0 {
+		r.byNode.Delete(node)
+		return
+	}
+	lanes := make([]leadership.Room, len(said))
+	for i, room := range said {
+		lanes[i] = leadership.Room{Delay: time.Duration(room.DelayMs) * time.Millisecond, Load: leadership.Unlimited}
+		if room.Load != nil {
+			lanes[i].Load = *room.Load
+		}
+	}
+	r.byNode.Store(node, lanes)
+}
+
+// tickRoom has the lane's leaders steered by what it has just measured.
+func (w *worker) tickRoom() {
+	room := w.replicas.Steer(max(w.lane.Delay(), w.lane.DiskDelay()), w.admission.Refusing())
+	switch {
+	case room != leadership.Ample:
+		w.room.Store(new(room))
+	case w.room.Load() != nil:
+		w.room.Store(nil)
+	}
+}
+
+// tickRooms gathers what the next heartbeats are to say.
+func (c *control) tickRooms() {
+	h, now := c.host, c.Now()
+	h.rooms.peerSick.Store(c.monitor.PeerSick())
+	short := slices.ContainsFunc(h.workers, func(w *worker) bool { return w.room.Load() != nil })
+	// The last release knows only whether a node wants any leadership.
+	unsaid := short && version.Lacks(c.View().Format, version.Format6)
+	if unsaid || h.links.AnyDetoured() || c.keeper.Opening(now) {
+		c.monitor.NoteUnready(now)
+	}
+	c.lanes = nil
+	if !short || unsaid {
+		return
+	}
+	for _, w := range h.workers {
+		said := &wire.LaneRoom{}
+		if room := w.room.Load(); room != nil {
+			said.DelayMs = uint32(room.Delay.Milliseconds())
+			if room.Load != leadership.Unlimited {
+				said.Load = &room.Load
+			}
+		}
+		c.lanes = append(c.lanes, said)
+	}
+}

@@ -1,0 +1,146 @@
+package leadership
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
+)
+
+const (
+	// A lane with less load than this is not late for its sake, and would make no other lane late.
+	busyLoad = 100
+	// The busiest shard would lose most by a hand-over, and might be too much for any lane. So it goes only from this delay on.
+	farTooLate = 25 * time.Millisecond
+	// A late lane gives only to one whose delay is less by this factor. So a delay that all share moves nothing.
+	lessLateBy = 3
+
+	// Nothing tells how much a lane can lead until it does. So another gives it load no faster than would give all of its own in
+	// the first of these times, or in the second if it is late itself. One with less than leastPacedLoad goes as if it had that.
+	returnTime, reliefTime = 10 * time.Second, 3 * time.Second
+	leastPacedLoad         = 1000
+	// It takes this long to see what a hand-over has gained.
+	longestPause = 1500 * time.Millisecond
+	// A new leader starts with cold caches, so shards without load are paced too: so many a second, or as many as the lane has.
+	leastMovesPerSecond = 40
+)
+
+// Shard is what a leader knows of its own.
+type Shard struct {
+	Load Load
+	// Leave, if MustLeave is set, is why this replica cannot go on leading.
+	Leave     cause.LeaderChange
+	MustLeave bool
+	// Sick says that it should leave for its node's sickness.
+	Sick bool
+	// Pinned says that it should otherwise stay for now.
+	Pinned bool
+	// Voters are the others that could take over now, in Order.
+	Voters []Voter
+}
+
+// Voter is a replica that could lead.
+type Voter struct {
+	*api.Member
+	Room
+	Preferred bool
+	// Settled says that its node has been up and ready for a while.
+	Settled bool
+}
+
+// Lane decides for the leaders of one lane. The zero Lane is ready for use.
+type Lane struct {
+	capacity
+	signs Signs
+	// No leader that could stay moves before this.
+	nextMoveAt time.Duration
+	// given has the load that nodes with a limit have lately been given, and that their Room may not show yet.
+	given map[api.NodeID]Load
+}
+
+// Tick must be called every shard.TickInterval.
+func (l *Lane) Tick(s Signs, now time.Duration) {
+	l.measure(s, now)
+	if s.Sick && !l.signs.Sick && s.Load > 0 {
+		// The load may or may not be the cause. If it is not, the limit has usually ended before the sickness has.
+		l.lower(s.Load, s.Load/2, now)
+	}
+	l.signs = s
+	for node, load := range l.given {
+		l.given[node] = Load(float64(load) * (1 - float64(shard.TickInterval)/float64(meterTime)))
+		if l.given[node] == 0 {
+			delete(l.given, node)
+		}
+	}
+}
+
+// PeerLost ends the lane's limit, or the third node of its copyset would be left with nearly all the work.
+func (l *Lane) PeerLost(now time.Duration) { l.lift(now) }
+
+// Room returns what to tell the peers.
+func (l *Lane) Room() Room { return l.room(l.signs) }
+
+// Late reports whether the lane would give some load away.
+func (l *Lane) Late() bool {
+	s := l.signs
+	return s.Load >= busyLoad && l.usualDelay >= lateDelay && (s.Refusing || s.Delay >= noDelay)
+}
+
+// Choose returns the voter to which a leader must now hand over, or nil.
+func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChange) {
+	mayMove := !s.Pinned && now >= l.nextMoveAt
+	for _, v := range s.Voters {
+		switch {
+		case s.MustLeave:
+			return v.Member, s.Leave
+		case !l.fits(s.Load, v):
+		case s.Sick:
+			l.give(s.Load, v)
+			if l.limited {
+				l.limitedAt = now
+			}
+			return v.Member, cause.HandOverSick
+		case !mayMove || !v.Settled:
+		case l.relievedBy(s.Load, v):
+			l.pause(s.Load, reliefTime, now)
+			l.lower(l.signs.Load, l.signs.Load-min(s.Load, l.signs.Load), now)
+			l.give(s.Load, v)
+			return v.Member, cause.HandOverLaneBusy
+		case v.Preferred && (s.Load == 0 || l.signs.Load < busyLoad || v.Delay <= l.usualDelay):
+			l.pause(s.Load, returnTime, now)
+			l.give(s.Load, v)
+			return v.Member, cause.HandOverPreferred
+		}
+	}
+	return nil, 0
+}
+
+func (l *Lane) fits(load Load, v Voter) bool {
+	return v.Load == Unlimited || load <= v.Load-min(l.given[v.Node], v.Load)
+}
+
+func (l *Lane) relievedBy(load Load, v Voter) bool {
+	const leastOneIn = 100 // To hand over a shard with less of the lane's load would relieve nobody.
+	s := l.signs
+	isLast := s.Load-min(load, s.Load) < busyLoad
+	mayGo := load*leastOneIn >= s.Load && (load < s.Busiest || isLast && l.usualDelay >= farTooLate)
+	return l.Late() && mayGo && v.Delay*lessLateBy <= l.usualDelay
+}
+
+func (l *Lane) give(load Load, v Voter) {
+	if v.Load == Unlimited || load == 0 {
+		return
+	}
+	if l.given == nil {
+		l.given = map[api.NodeID]Load{}
+	}
+	l.given[v.Node] += load
+}
+
+// pause lets several light shards go in one tick.
+func (l *Lane) pause(load Load, forAll, now time.Duration) {
+	byLoad := forAll * time.Duration(load) / time.Duration(max(l.signs.Load, leastPacedLoad))
+	byCount := time.Second / time.Duration(max(l.signs.Replicas, leastMovesPerSecond))
+	l.nextMoveAt = max(l.nextMoveAt, now-shard.TickInterval) + min(max(byLoad, byCount), longestPause)
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/leadership"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
+)
+
+// Package leadership decides who should lead. This file tells it what the leaders know, and begins every hand-over.
+
+const (
+	// A node gets no leadership that could stay where it is until it has been up and ready for this long.
+	settleTime = 2 * time.Second
+	// A leader waits so long for the plan that its predecessor had, which a restore of the catalog may have lost.
+	awaitPlanFor = 30 * time.Second
+)
+
+// steering is a lane's part in that.
+type steering struct {
+	policy leadership.Lane
+	// candidates is scratch.
+	candidates []leadership.Voter
+}
+
+// Steer takes how long work has waited in this tick and whether some is refused, and returns what to tell the peers.
+// It must precede Tick.
+func (s *Set) Steer(delay time.Duration, refusing bool) leadership.Room {
+	now := s.Lane.Now()
+	signs := leadership.Signs{Delay: delay, Refusing: refusing, Sick: s.Peer(s.Self).Sick, PeerSick: s.PeerSick(), Replicas: len(s.replicas)}
+	for _, r := range s.awake {
+		if t := r.term; t != nil && !r.closed {
+			t.load.recent.Tick(now)
+			signs.Load, signs.Busiest = signs.Load+t.load.recent.Load(), max(signs.Busiest, t.load.recent.Load())
+		}
+	}
+	s.policy.Tick(signs, now)
+	return s.policy.Room()
+}
+
+// steer hands over to one of some successors, if the policy says so. It reports true if there is no reason to, and will
+// be none until the view, a node's health or the shard's load changes.
+func (t *term) steer(now time.Duration, s leadership.Shard, successors iter.Seq[*api.Member]) (placed bool) {
+	r, set := t.r, t.r.set
+	s.Load, s.Sick = t.load.recent.Load(), r.shunsSickNode(now)
+	switch {
+	case set.stopping:
+		s.Leave, s.MustLeave = cause.HandOverStopping, true
+	case t.goesOnWithout(set.Self):
+		s.Leave, s.MustLeave = cause.HandOverDiskFull, true
+	}
+	plan := t.View().Shard(r.shard)
+	if !s.MustLeave && !s.Sick && plan.GetPreferredLeader() == set.Self && !set.policy.Late() {
+		return true
+	}
+	// An operator may have chosen the leader of a shard in dispute. A new leader would have to compare all of a snapshot that has been sent.
+	s.Pinned = s.Pinned || !t.load.recent.Known() || r.applied.Consistency.GetNoMajority() || !t.snapshots.Idle()
+	s.Voters, placed = set.candidates[:0], true
+	for v := range successors {
+		peer := set.Peer(v.Node)
+		s.Voters = append(s.Voters, leadership.Voter{
+			Member: v, Room: set.RoomAt(v.Node, r.shard), Preferred: t.prefers(plan, v.Node, now),
+			Settled: !peer.Unready && now-peer.Since >= settleTime,
+		})
+		placed = placed && !s.MustLeave && !s.Sick && v.Node != plan.GetPreferredLeader()
+	}
+	set.candidates = s.Voters
+	if now >= t.handOverAt && r.raft.BasicStatus().LeadTransferee == 0 {
+		to, why := set.policy.Choose(s, now)
+		t.handOver(now, to, why)
+	}
+	return placed
+}
+
+// prefers reports whether a plan wants a node to lead, and is no older than the one by which this replica was handed
+// the lead. Two leaders whose views differ would otherwise pass the shard to and fro until they agree.
+func (t *term) prefers(plan *api.Shard, node api.NodeID, now time.Duration) bool {
+	return plan.GetPreferredLeader() == node && (plan.Version >= t.handedUnder || now-t.beganAt >= awaitPlanFor)
+}
+
+// yieldIfSick is for a term that has yet to apply its first entry. A node with a very slow disk can win an election,
+// and would then hold a healthy majority up until its next sync. No follower counts as caught up yet, since their
+// acknowledgements are held. But those show who has the whole log.
+func (t *term) yieldIfSick(now time.Duration) {
+	if !t.r.shunsSickNode(now) {
+		return
+	}
+	var successors []*api.Member
+	for _, ack := range t.heldAcks {
+		if v := membership.Find(t.r.voters(), ack.From); v != nil && t.WantsToLead(v.Node) {
+			successors = append(successors, v)
+		}
+	}
+	t.steer(now, leadership.Shard{Pinned: true}, slices.Values(successors))
+}
+
+func (t *term) handOver(now time.Duration, to *api.Member, why cause.LeaderChange) {
+	if to != nil && now >= t.handOverAt {
+		t.Causes().Change(why)
+		// Writes wait while it is under way, so a failing one is not repeated at once.
+		t.handOverAt = now + t.r.set.Lane.Jitter(settleTime)
+		t.r.raft.TransferLeader(uint64(to.Replica))
+		t.releaseAcks()
+		t.r.probing = true
+		t.r.touch()
+	}
+}

@@ -265,7 +265,7 @@ func TestANodeStaysSickWhileItsHostWithholdsNearlyAsMuch(t *testing.T) {
 // A node bears more stolen time while a peer is down. That must not end as soon as the peer is heard, for it leads
 // nothing yet, and the third node still has a part of its work.
 func TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead(t *testing.T) {
-	const settleTime = 2 * time.Second // Package replica gives a node none of its leaderships back any sooner.
+	const settleTime = 2 * time.Second // Package leadership gives a node none of its leaderships back any sooner.
 	w := newWard(3)
 	w.run(time.Second)
 	slow, away := w.nodes[1], w.nodes[2]

@@ -16,6 +16,9 @@ const (
 	// A late lane gives only to one whose delay is less by this factor. So a delay that all share moves nothing.
 	lessLateBy = 3
 
+	// A node that has just returned is busy applying its logs. It gets no leadership that could stay where it is for the first
+	// of these times. Then its busy shards come in so many steps, since the lanes that have them know nothing of each other.
+	settleTime, returnStep, returnSteps = 2 * time.Second, 700 * time.Millisecond, 11
 	// Nothing tells how much a lane can lead until it does. So another gives it load no faster than would give all of its own in
 	// the first of these times, or in the second if it is late itself. One with less than leastPacedLoad goes as if it had that.
 	returnTime, reliefTime = 10 * time.Second, 3 * time.Second
@@ -28,6 +31,7 @@ const (
 
 // Shard is what a leader knows of its own.
 type Shard struct {
+	ID   api.ShardID
 	Load Load
 	// Leave, if MustLeave is set, is why this replica cannot go on leading.
 	Leave     cause.LeaderChange
@@ -45,8 +49,8 @@ type Voter struct {
 	*api.Member
 	Room
 	Preferred bool
-	// Settled says that its node has been up and ready for a while.
-	Settled bool
+	// ReadyFor is how long its node has been up and ready to lead.
+	ReadyFor time.Duration
 }
 
 // Lane decides for the leaders of one lane. The zero Lane is ready for use.
@@ -101,13 +105,13 @@ func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChan
 				l.limitedAt = now
 			}
 			return v.Member, cause.HandOverSick
-		case !mayMove || !v.Settled:
+		case !mayMove || v.ReadyFor < settleTime:
 		case l.relievedBy(s.Load, v):
 			l.pause(s.Load, reliefTime, now)
 			l.lower(l.signs.Load, l.signs.Load-min(s.Load, l.signs.Load), now)
 			l.give(s.Load, v)
 			return v.Member, cause.HandOverLaneBusy
-		case v.Preferred && (s.Load == 0 || l.signs.Load < busyLoad || v.Delay <= l.usualDelay):
+		case v.Preferred && l.mayReturn(s, v):
 			l.pause(s.Load, returnTime, now)
 			l.give(s.Load, v)
 			return v.Member, cause.HandOverPreferred
@@ -118,6 +122,13 @@ func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChan
 
 func (l *Lane) fits(load Load, v Voter) bool {
 	return v.Load == Unlimited || load <= v.Load-min(l.given[v.Node], v.Load)
+}
+
+func (l *Lane) mayReturn(s Shard, v Voter) bool {
+	if s.Load >= busyLoad && v.ReadyFor < settleTime+time.Duration(s.ID%returnSteps)*returnStep {
+		return false
+	}
+	return s.Load == 0 || l.signs.Load < busyLoad || v.Delay <= l.usualDelay
 }
 
 func (l *Lane) relievedBy(load Load, v Voter) bool {

@@ -90,10 +90,10 @@ func (c *copyset) run(d time.Duration) int {
 			n.Tick(c.signs(i), c.now)
 		}
 		for id, sh := range c.shards {
-			s := Shard{Load: sh.load, Sick: c.nodes[sh.leader].signs.Sick}
+			s := Shard{ID: api.ShardID(id), Load: sh.load, Sick: c.nodes[sh.leader].signs.Sick}
 			for m := range Order(api.ShardID(id), api.NodeID(sh.preferred+1), members) {
 				if i := int(m.Node) - 1; i != sh.leader && !c.nodes[i].signs.Sick {
-					s.Voters = append(s.Voters, Voter{m, c.nodes[i].room, i == sh.preferred, c.now-c.nodes[i].sickUntil >= 2*time.Second})
+					s.Voters = append(s.Voters, Voter{m, c.nodes[i].room, i == sh.preferred, c.now - c.nodes[i].sickUntil})
 				}
 			}
 			if to, _ := c.nodes[sh.leader].Choose(s, c.now); to != nil {
@@ -123,9 +123,10 @@ func TestAReturningNodeTakesItsLoadGradually(t *testing.T) {
 	c := newCopyset(evenly(60, 300)...)
 	whole := c.load(0)
 	c.lose()
+	c.nodes[0].sickUntil = c.now
 	for last, second := Load(0), 0; !c.allAtHome(); second++ {
 		c.run(time.Second)
-		if gained := c.load(0) - last; gained > whole*2/5 || second > 6 {
+		if gained := c.load(0) - last; gained > whole/4 || second > 10 {
 			t.Fatalf("in second %d it has gained %d of its %d", second, gained, whole)
 		}
 		last = c.load(0)

@@ -40,7 +40,7 @@ func (t *term) LeadFrom(voter *api.Member) bool {
 		t.handOver(t.Now(), voter, cause.HandOverCheck)
 		return false
 	}
-	t.handOverAt = t.Now() + settleTime
+	t.handOverAt = t.Now() + handOverPause
 	return true
 }
 

@@ -14,8 +14,8 @@ import (
 // Package leadership decides who should lead. This file tells it what the leaders know, and begins every hand-over.
 
 const (
-	// A node gets no leadership that could stay where it is until it has been up and ready for this long.
-	settleTime = 2 * time.Second
+	// Writes wait while a hand-over is under way, so a failing one is not repeated for this long.
+	handOverPause = 2 * time.Second
 	// A leader waits so long for the plan that its predecessor had, which a restore of the catalog may have lost.
 	awaitPlanFor = 30 * time.Second
 )
@@ -46,7 +46,7 @@ func (s *Set) Steer(delay time.Duration, refusing bool) leadership.Room {
 // be none until the view, a node's health or the shard's load changes.
 func (t *term) steer(now time.Duration, s leadership.Shard, successors iter.Seq[*api.Member]) (placed bool) {
 	r, set := t.r, t.r.set
-	s.Load, s.Sick = t.load.recent.Load(), r.shunsSickNode(now)
+	s.ID, s.Load, s.Sick = r.shard, t.load.recent.Load(), r.shunsSickNode(now)
 	switch {
 	case set.stopping:
 		s.Leave, s.MustLeave = cause.HandOverStopping, true
@@ -61,11 +61,11 @@ func (t *term) steer(now time.Duration, s leadership.Shard, successors iter.Seq[
 	s.Pinned = s.Pinned || !t.load.recent.Known() || r.applied.Consistency.GetNoMajority() || !t.snapshots.Idle()
 	s.Voters, placed = set.candidates[:0], true
 	for v := range successors {
-		peer := set.Peer(v.Node)
-		s.Voters = append(s.Voters, leadership.Voter{
-			Member: v, Room: set.RoomAt(v.Node, r.shard), Preferred: t.prefers(plan, v.Node, now),
-			Settled: !peer.Unready && now-peer.Since >= settleTime,
-		})
+		voter := leadership.Voter{Member: v, Room: set.RoomAt(v.Node, r.shard), Preferred: t.prefers(plan, v.Node, now)}
+		if peer := set.Peer(v.Node); !peer.Unready {
+			voter.ReadyFor = now - peer.Since
+		}
+		s.Voters = append(s.Voters, voter)
 		placed = placed && !s.MustLeave && !s.Sick && v.Node != plan.GetPreferredLeader()
 	}
 	set.candidates = s.Voters
@@ -101,8 +101,7 @@ func (t *term) yieldIfSick(now time.Duration) {
 func (t *term) handOver(now time.Duration, to *api.Member, why cause.LeaderChange) {
 	if to != nil && now >= t.handOverAt {
 		t.Causes().Change(why)
-		// Writes wait while it is under way, so a failing one is not repeated at once.
-		t.handOverAt = now + t.r.set.Lane.Jitter(settleTime)
+		t.handOverAt = now + t.r.set.Lane.Jitter(handOverPause)
 		t.r.raft.TransferLeader(uint64(to.Replica))
 		t.releaseAcks()
 		t.r.probing = true

@@ -93,6 +93,9 @@ func (c *capacity) lower(failed, limit Load, now time.Duration) {
 	c.limit, c.limited, c.limitedAt = limit, true, now
 }
 
+// prolong has the hold of a limit begin again.
+func (c *capacity) prolong(now time.Duration) { c.limitedAt = now }
+
 func (c *capacity) lift(now time.Duration) {
 	if c.limited {
 		c.limited, c.liftedAt = false, now

@@ -40,6 +40,8 @@ type Shard struct {
 	Sick bool
 	// Pinned says that it should otherwise stay for now.
 	Pinned bool
+	// Waited is kept by the caller for the length of its term, and begins at 0.
+	Waited *time.Duration
 	// Voters are the others that could take over now, in Order.
 	Voters []Voter
 }
@@ -91,9 +93,9 @@ func (l *Lane) Late() bool {
 	return s.Load >= busyLoad && l.usualDelay >= lateDelay && (s.Refusing || s.Delay >= noDelay)
 }
 
-// Choose returns the voter to which a leader must now hand over, or nil.
+// Choose returns the voter to which a leader must now hand over, or nil. It is called once a tick for each.
 func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChange) {
-	mayMove := !s.Pinned && now >= l.nextMoveAt
+	mayMove := now >= l.nextMoveAt
 	for _, v := range s.Voters {
 		switch {
 		case s.MustLeave:
@@ -101,20 +103,20 @@ func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChan
 		case !l.fits(s.Load, v):
 		case s.Sick:
 			l.give(s.Load, v)
-			if l.limited {
-				l.limitedAt = now
-			}
+			l.prolong(now)
 			return v.Member, cause.HandOverSick
-		case !mayMove || v.ReadyFor < settleTime:
-		case l.relievedBy(s.Load, v):
+		case s.Pinned || v.ReadyFor < settleTime:
+		case mayMove && l.relievedBy(s.Load, v):
 			l.pause(s.Load, reliefTime, now)
 			l.lower(l.signs.Load, l.signs.Load-min(s.Load, l.signs.Load), now)
 			l.give(s.Load, v)
 			return v.Member, cause.HandOverLaneBusy
-		case v.Preferred && l.mayReturn(s, v):
-			l.pause(s.Load, returnTime, now)
-			l.give(s.Load, v)
-			return v.Member, cause.HandOverPreferred
+		case v.Preferred:
+			if due := l.awaitReturn(s, v); due && mayMove {
+				l.pause(s.Load, returnTime, now)
+				l.give(s.Load, v)
+				return v.Member, cause.HandOverPreferred
+			}
 		}
 	}
 	return nil, 0
@@ -124,11 +126,13 @@ func (l *Lane) fits(load Load, v Voter) bool {
 	return v.Load == Unlimited || load <= v.Load-min(l.given[v.Node], v.Load)
 }
 
-func (l *Lane) mayReturn(s Shard, v Voter) bool {
-	if s.Load >= busyLoad && v.ReadyFor < settleTime+time.Duration(s.ID%returnSteps)*returnStep {
+// awaitReturn counts a tick in which a shard could go to its preferred leader, and reports whether its turn has come.
+func (l *Lane) awaitReturn(s Shard, v Voter) bool {
+	if s.Load > 0 && l.signs.Load >= busyLoad && v.Delay > l.usualDelay {
 		return false
 	}
-	return s.Load == 0 || l.signs.Load < busyLoad || v.Delay <= l.usualDelay
+	*s.Waited += shard.TickInterval
+	return s.Load < busyLoad || *s.Waited > time.Duration(s.ID%returnSteps)*returnStep
 }
 
 func (l *Lane) relievedBy(load Load, v Voter) bool {

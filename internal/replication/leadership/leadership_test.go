@@ -35,6 +35,7 @@ type led struct {
 	load              Load
 	leader, preferred int
 	moves             int
+	waited            time.Duration
 }
 
 // newCopyset deals the shards out in turn.
@@ -90,14 +91,14 @@ func (c *copyset) run(d time.Duration) int {
 			n.Tick(c.signs(i), c.now)
 		}
 		for id, sh := range c.shards {
-			s := Shard{ID: api.ShardID(id), Load: sh.load, Sick: c.nodes[sh.leader].signs.Sick}
+			s := Shard{ID: api.ShardID(id), Load: sh.load, Waited: &sh.waited, Sick: c.nodes[sh.leader].signs.Sick}
 			for m := range Order(api.ShardID(id), api.NodeID(sh.preferred+1), members) {
 				if i := int(m.Node) - 1; i != sh.leader && !c.nodes[i].signs.Sick {
 					s.Voters = append(s.Voters, Voter{m, c.nodes[i].room, i == sh.preferred, c.now - c.nodes[i].sickUntil})
 				}
 			}
 			if to, _ := c.nodes[sh.leader].Choose(s, c.now); to != nil {
-				sh.leader, sh.moves, c.moves = int(to.Node)-1, sh.moves+1, c.moves+1
+				sh.leader, sh.waited, sh.moves, c.moves = int(to.Node)-1, 0, sh.moves+1, c.moves+1
 			}
 		}
 	}

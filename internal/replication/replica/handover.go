@@ -46,7 +46,7 @@ func (s *Set) Steer(delay time.Duration, refusing bool) leadership.Room {
 // be none until the view, a node's health or the shard's load changes.
 func (t *term) steer(now time.Duration, s leadership.Shard, successors iter.Seq[*api.Member]) (placed bool) {
 	r, set := t.r, t.r.set
-	s.ID, s.Load, s.Sick = r.shard, t.load.recent.Load(), r.shunsSickNode(now)
+	s.ID, s.Load, s.Waited, s.Sick = r.shard, t.load.recent.Load(), &t.waitedToReturn, r.shunsSickNode(now)
 	switch {
 	case set.stopping:
 		s.Leave, s.MustLeave = cause.HandOverStopping, true

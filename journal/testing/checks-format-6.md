@@ -17,6 +17,26 @@ The three scripts were copied, and the copies pass. A second reader found only t
 - *A give-up misses nodes that served during its watch* gave two restarted nodes 1.6 s to take a write. They now wait 2 s for the silent third, so the copy gives them 3.6. **That shows nothing:** it passes on dd52f38e too. No write can now be taken in so short a stall, and the original's give-up is still refused for it.
 - *A stale login after a rebuild* woke two nodes as it cut two others off, so the first two waited those 2 s. The copy wakes them a moment earlier, and knows that the catalog has five replicas. **It is not shown to be as strict,** since neither it nor the original failed on the commit before that fix.
 
+## The scheduler, the policy for leaders, the write path, loads, stalls and totals
+
+| Check | Result |
+|---|---|
+| 313 scripts, at ba0e1881 | 306 pass. The index of the wrong type still fails, since that is not built. Six could not be staged: the three above, the last copy that missed a move (its copy passes), the late answer to a snapshot (as at 00d62b12), and half a snapshot, which is **untraced** and was staged before. |
+| test/outside, seeds 270111, 270112 with an upgrade from 00d62b12, and 270113 with losses | 954,000 calls. 17 breaches of `errors`, all the new `cursor_expired` of a local index. Nothing else. |
+| The same with that walk going on, seed 270114 | 392,000 calls, and no breach |
+| A second tester, on totals, consistent queries, offline imports and give-ups | No lost write and no wrong answer |
+| New schedules from seed 2701100 | The run stops at its third failure, which came after 1,569 of 3,000. |
+| All checks, beside other work | `TestANodeRepairsDamageToAnyFile` failed in three of five cases at a load of over 60. Leaders did not return to their preferred nodes within 100 s, which the policy does not do while lanes are late. It then passed by itself. |
+
+The main job was timed in turn with 00d62b12 on 32 cores, by `bench sweep --rates 12000,100000 --duration 20s --warmup 3s --audit=false`. Only the end of each run's output was kept, so each shows one rate. The first run of each was void.
+
+| | Slower lookup's p99, ms | Slowest write's | µs an operation |
+|---|--:|--:|--:|
+| 100,000 a second: 00d62b12, twice | 1.3, 1.3 | 20.7, 20.9 | 131, 133 |
+| d626af3a, once | 2.5 | 20.6 | 148 |
+| 12,000 a second: 00d62b12, void | 2.1 | 21.1 | 540 |
+| d626af3a: void; valid | 1.7; 1.2 | 9.0; 5.3 | 671; 636 |
+
 ## Seeds that failed
 
 | Seed | Cause |
@@ -25,3 +45,6 @@ The three scripts were copied, and the copies pass. A second reader found only t
 | 91209 | A resting index leader refused a page after its cluster grew. Fixed. |
 | 2 | [Two accounts got one email.](../bugs/bug-child-keeps-a-value-that-its-parent-lost.md) Fixed. |
 | 485, 638, 3407 | The simulation's check was wrong or impatient. See [the changed tests](changed-tests-format-6.md). |
+| 2701682 | **Untraced.** Three records had not expired about 15 s after their time. |
+| 2702207 | **Untraced.** After an outage during a merge, an index shard kept one intent for good. |
+| 2702636 | **Untraced.** One machine was given up, and the other four were then restored from backups. The first saw a fork, and set aside a store that the simulation takes for intact. |

@@ -45,7 +45,11 @@ func TestEveryClassKeepsItsLeastShareWhateverIsShort(t *testing.T) {
 	} {
 		shares := sharesUnder(load)
 		for _, class := range jobClasses {
-			if shares[class] < 0.99*LeastShare || shares[class] > 1.01*OverloadedShare {
+			most := LeastShare
+			if class == cause.Copy {
+				most = OverloadedShare
+			}
+			if shares[class] < 0.99*LeastShare || shares[class] > 1.01*most {
 				t.Errorf("under %+v, %v has %.3f of the time", load, class, shares[class])
 			}
 		}

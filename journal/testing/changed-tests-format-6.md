@@ -13,8 +13,8 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | `TestEveryPromiseHoldsThroughAnUpgrade` | It failed one run in three, since the checker read paths as format 6 does while the cluster was at 4 or 5. Its tables now draw nothing that the formats read differently. | **Slightly looser.** A list at an outer name, and a `SET` of an outer name, were drawn across an upgrade before. Other runs still draw them. To be as strict, the checker must accept either reading until the format has risen. |
 | `TestAJointGroupGoesBackToItsOldVoters` | It noted the term of the last removal, which on one seed was that of a later move. It now notes the first, and still catches its planted bug. | Not yet reviewed |
 | The simulation's demand that records expire on time (`excuseLateExpiry`) | Seed 638: after a jump of the clocks and a restart of every node, deleting is late by design. | **Looser, and by more than its reason needs.** It drops the demand for the whole schedule, asks for no restart, and goes by the product's own status. So it no longer catches expiry that stops altogether while `accept-time` is asked for. With that bug put in, the tests of `catalog` and `sim` whose names have Jump, Clock, Ceiling or Expir all pass. Random schedules were not run with it. To be as strict, it must allow only the time that the restart has lost. |
-| `TestABuildAdvancesInOverloadButWaitsForAnEngineThatIsBehind`, `TestBackgroundWorkWaitsWhileItIsHeld` | Deleted with the holds, since every class now keeps a least share. `TestEveryClassKeepsItsLeastShareWhateverIsShort` replaces them. | **Looser.** They held a build to 1/25 of an overloaded lane, and maintenance to nothing. The new test lets every class have 1/4, which is meant only for copies. With `overloaded: OverloadedShare` given to builds, or to maintenance, all tests of `sched` and `admission` pass. Starving a class is still caught. The test now holds every class but copies to 1/25 again. |
-| `TestBulkWorkYieldsBeforeTheEngineHasWritesRefused` | Replaced by `TestAnEngineThatIsBehindSlowsOnlyTheClassesThatFillIt`. | As strict. It fails if the rule for an engine that is behind is removed. |
+| The two tests of builds and background work that wait while they are held | Deleted with the holds, since every class now keeps a least share. `TestEveryClassKeepsItsLeastShareWhateverIsShort` replaces them. | **Looser.** They held a build to 1/25 of an overloaded lane, and maintenance to nothing. The new test lets every class have 1/4, which is meant only for copies. With `overloaded: OverloadedShare` given to builds, or to maintenance, all tests of `sched` and `admission` pass. Starving a class is still caught. The test now holds every class but copies to 1/25 again. |
+| The test that bulk work yields before the engine has writes refused | Replaced by `TestAnEngineThatIsBehindSlowsOnlyTheClassesThatFillIt`. | As strict. It fails if the rule for an engine that is behind is removed. |
 | `TestABuildSettlesAtWhatClientsCanBear`, `TestABuildGivesWayToAQueueThatCameWithIt` | Builds got twice the room: a mean wait of 6 ms for 3, and a lane's delay of 1.2 ms for 0.6. The case "they are quick anyway" was doubled with that, and the others name the constant. | **Looser, by design.** They hold the new limits as tightly, but no longer catch a build that raises the clients' mean wait from 1 ms to 5. |
 | `model/log_end.pml` | A small frame is now synced together with its record and a copy. | **Slightly looser.** Power cuts alone could raise no alarm before. Now two in a row may: one in a frame with a copy, and one that spoils a slot before the log has gone on. A cut is also assumed to leave each sector of a copy old or new. That no confirmed frame is lost silently is asserted as before, and two more rules are shown to be needed. |
 | The model test of backups (`checkRestore`) | A restore to a moment at which writes may have been lost is now refused without `--accept-lost-writes`. The test passes that for moments within two cuts of a power cut. | **Slightly looser.** It no longer catches a needless refusal of such a moment, and does not demand a refusal either. Contents are compared as before. `unreadLostWrites` has one refusal, and one acceptance after the next cut. |
@@ -25,7 +25,7 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | A copy of the script `last_copy_that_missed_a_move_never_serves` | One added line sets the catalog to three replicas, since five leave no three of seven nodes for a table apart from it. | As strict: the faults, the waits after them and the verdict are the same. The original can no longer be staged. The copy passes. It shows nothing about a catalog of five. |
 | Three planted bugs: `end-recorded-a-frame-late`, `end-recorded-before-its-frame`, `unique-lease-not-waited-out` | Refitted to the changed code. | The same bugs, with the same expected messages. All three are caught. |
 | `TestANodeThatIsSlowWheneverItLeadsRestsEverLonger`, `TestLoadedNodesDoNotPassAHotShardRound`, `TestARestThatIsCutShortDoesNotLengthenTheNext` | Moved from `liveness` to `leadership`, with the rule. | The same limits: 7 relapses in five minutes, and 5 hand-overs in a minute. **Slightly looser** in reach: the first two ran the real monitor, and now run an imitation of its timing, so they would not see it drift from the policy. `TestAShardThatSlowsEveryLeaderStaysWhereItIs` runs both together, for 30 s. |
-| `TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood` | Deleted with `NoteBacklog`. | Its bug has a test in `TestADelayThatAllShareNeitherMovesLeadersNorKeepsThemAway`, and its case of a detour in `TestANodeIsUnreadyForAsLongAsThatIsNoted`. A node that alone stays slow now gets nothing back, by design. |
+| The test of a backlog that keeps coming back | Deleted with `NoteBacklog`. | Its bug has a test in `TestADelayThatAllShareNeitherMovesLeadersNorKeepsThemAway`, and its case of a detour in `TestANodeIsUnreadyForAsLongAsThatIsNoted`. A node that alone stays slow now gets nothing back, by design. |
 | `TestANodeThatStaysSlowWantsNoLeadershipsBack` | An expected failure in `host` became a plain test in `leadership`. | Stricter: it counts hand-overs, and allows none. |
 | `TestABuildEndsWhileTheEngineStaysBehind`, `TestAShardThatSlowsEveryLeaderStaysWhereItIs`, `TestBulkWorkHasNoWriteRefusedThatTheLaneCouldCarry`, `TestANodeWhoseReadsTakeASecondStopsLeading` | Expected failures became plain tests. | Stricter, with the same limits. The first no longer checks that the engine slowed the build, which `sched` tests. |
 | The simulation's two tests of ceding | They run at three network delays, the old one among them. | Stricter. |

@@ -37,3 +37,4 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | The catalog's `rest`, and the other edits of tests in `sched`, `host`, `index`, `stopper` and `durability` | Each shard must have its wanted number of replicas, where that was three. The others follow new names and signatures. | As strict. |
 | The random test of `kv`, and the tests of the CLI, of DynamoDB's tokens and of the shop | They gained steps. In `kv`, some draws of another operation now ingest a table. | As strict: no assertion was changed. |
 | The outside check's walk of a local index | It goes on with `inexact` after the new `cursor_expired`, under the same rules. It also restores with `--accept-lost-writes`. | Not yet read by anyone else. |
+| `TestACommandThatKeepsCrashingClosesOnlyItsReplicas` | It failed once. All three nodes had crashed, as they should, and the loop that restarts them then spent the test's whole minute in one call for the status. That call now has 5 s. | The assertions and the minute are the same. Not yet read by anyone else. |

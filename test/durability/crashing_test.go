@@ -37,7 +37,10 @@ func TestACommandThatKeepsCrashingClosesOnlyItsReplicas(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, _ = table.Put(ctx, map[string]any{"id": 2})
-		status, err := operator.Status(t.Context(), &api.StatusRequest{})
+		// All three may have crashed by now, and only this loop starts them again.
+		ctx, cancel = context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		status, err := operator.Status(ctx, &api.StatusRequest{})
 		if err != nil {
 			return err
 		}

@@ -236,3 +236,15 @@ func TestOverwrittenValuesAreFreedAndRunsStayFew(t *testing.T) {
 		t.Errorf("one key holds %d bytes, and a space that is read has %d runs", held, runs)
 	}
 }
+
+func TestTheBuffersAndTheCacheShareTheMemory(t *testing.T) {
+	for _, memory := range []int64{minMemoryBytes, 457 << 20, 1 << 30, 26 << 30} {
+		cfg := Config{MemoryBytes: memory}
+		if all := newBuffers(cfg.flushBytes()).limitBytes + cfg.cacheBytes(); all > memory {
+			t.Errorf("they may take %d bytes of %d", all, memory)
+		}
+		if least := min(memory/3, maxFlushBytes); cfg.flushBytes() < least {
+			t.Errorf("with %d bytes a flush has %d, and not %d", memory, cfg.flushBytes(), least)
+		}
+	}
+}

@@ -29,6 +29,8 @@ func TestAnOfflineImportOutlastsKills(t *testing.T) {
 	s.write("in.jsonl", text.String()+`{"no":"key"}`)
 	s.ok("table create bulk --shards 3 --offline", `takes imports`)
 	s.fails("table create other --offline --expires until", `once it has been opened`)
+	s.fails("table reshard bulk --shards 6", `invalid.*is offline.*table open`)
+	s.fails("index create bulk by_n --partition n", `invalid.*is offline.*table open`)
 	s.fails("import bulk in.jsonl --if-absent", `only for a table that serves`)
 
 	first := s.command("import bulk in.jsonl")

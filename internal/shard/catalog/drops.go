@@ -164,6 +164,9 @@ func whileRestoring(t *api.Table) *api.Error {
 	if !t.GetRestoring() {
 		return nil
 	}
+	if topology.Offline(t) { // Only its user opens it, so asking again would not help.
+		return api.Errorf(api.Error_INVALID, "%s", topology.BeingRestored(t).Message)
+	}
 	return notYet("%s", topology.BeingRestored(t).Message)
 }
 

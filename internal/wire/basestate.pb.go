@@ -1949,7 +1949,9 @@ type Pull struct {
 	// From data format 6 on: the answer may have a table.
 	Tables bool `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`
 	// The child's lane has next to no clients, so a large answer would hold up nobody there.
-	Idle          bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
+	// From data format 6 on: the child's rounds mostly wait for links or disks, so small answers would crawl.
+	Distant       bool `protobuf:"varint,5,opt,name=distant,proto3" json:"distant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2008,6 +2010,13 @@ func (x *Pull) GetTables() bool {
 func (x *Pull) GetIdle() bool {
 	if x != nil {
 		return x.Idle
+	}
+	return false
+}
+
+func (x *Pull) GetDistant() bool {
+	if x != nil {
+		return x.Distant
 	}
 	return false
 }
@@ -3134,12 +3143,13 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12%\n" +
 	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\x12$\n" +
 	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\x12!\n" +
-	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"q\n" +
+	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"\x8b\x01\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
 	"\x06tables\x18\x03 \x01(\bR\x06tables\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xeb\x01\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x18\n" +
+	"\adistant\x18\x05 \x01(\bR\adistant\"\xeb\x01\n" +
 	"\x06Pulled\x12%\n" +
 	"\x02to\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x02to\x12.\n" +
 	"\achanged\x18\x02 \x03(\v2\x14.ledgerline.wire.RowR\achanged\x12.\n" +

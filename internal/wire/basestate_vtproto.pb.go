@@ -701,6 +701,7 @@ func (m *Pull) CloneVT() *Pull {
 	r.Wait = m.Wait
 	r.Tables = m.Tables
 	r.Idle = m.Idle
+	r.Distant = m.Distant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2128,6 +2129,9 @@ func (this *Pull) EqualVT(that *Pull) bool {
 		return false
 	}
 	if this.Idle != that.Idle {
+		return false
+	}
+	if this.Distant != that.Distant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4617,6 +4621,16 @@ func (m *Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Distant {
+		i--
+		if m.Distant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Idle {
 		i--
 		if m.Idle {
@@ -6391,6 +6405,9 @@ func (m *Pull) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Idle {
+		n += 2
+	}
+	if m.Distant {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -11653,6 +11670,26 @@ func (m *Pull) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Distant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Distant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

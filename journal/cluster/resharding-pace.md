@@ -39,3 +39,17 @@ The same cluster was offered 30,000 operations a second, answered 19,000 to 20,0
 
 We had expected the first row never to end. So the stall of nine minutes, which had 270 shards, did not show at this size, and these two runs show little gain. A lane probably stops refusing for a tick now and then.
 The new queue does not depend on that. An overloaded lane keeps the quarter.
+
+## Between distant nodes
+
+Seed 2702207 failed with a merge that had not ended after 88 s. We took its child for stuck, but a trace of its pulls showed steady progress. A round took 30 to 90 ms, nearly
+all of it on links and disks, and each earned a rest seven times as long. That made 2.4 pulls a second, or 300 KB with real sizes, while the lanes did next to nothing for the copy.
+
+| Option | |
+|---|---|
+| Bound the rest at 100 ms | No. A round that is long because of real work, such as cold reads, would take more than its eighth. |
+| Count only the time beyond the quickest round | No. On a near network that is most of a round, and the eighth was measured with it. |
+| **Larger pulls after four rounds of 20 to 200 ms** | Chosen. The share stays, since the whole round is still timed. Neither lane may be short of anything. A pull of 512 KB holds a lane up for a small part of what its clients wait anyway. |
+
+Any change to the pulls shifts that seed's schedule, so we ran it with the rule switched on just before the merge. The merge then took 27 s, and the seed passed.
+`TestAMergeBetweenDistantNodesKeepsItsPace` is the directed case: 32 s before, and 11 s after.

@@ -36,3 +36,41 @@ func TestACopyEarnsTimeOnlyForItself(t *testing.T) {
 		}
 	}
 }
+
+// Rounds that mostly wait for the network once earned rests so long that a merge beside clients made under three pulls a second.
+func TestAMergeBetweenDistantNodesKeepsItsPace(t *testing.T) {
+	t.Parallel()
+	const records, writers, pullRows = 600, 40, 8
+	w := plainWorld(t, 1, func(s *settings) { s.aim, s.networkDelay, s.diskDelay = aimAt(3), 30*time.Millisecond, 10*time.Millisecond })
+	w.resharding = &resharding{pullRows: pullRows}
+	alter := func(req *api.AlterRequest) {
+		w.operator.alter(req, nil)
+		w.await("the change", func() bool { return w.altering == 0 && w.view.Version >= w.altered })
+	}
+	alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 2}}})
+	// Reads of this table give every lane clients, the child's too.
+	alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 12}}})
+	written := 0
+	for range writers {
+		c := w.newClient("client")
+		var next func()
+		next = func() {
+			if written < records {
+				written++
+				c.write(&api.WriteRequest{Table: orders, Fields: fields{"id": int64(written)}.Encode()}, func(*api.WriteReply) { next() })
+			} else {
+				c.get(&api.GetRequest{Table: users, Key: fields{"id": w.rand.Int64()}.Encode()}, func(*api.GetReply) { next() })
+			}
+		}
+		next()
+	}
+	w.await("the records", func() bool { return written == records })
+	alter(&api.AlterRequest{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: orders, Shards: 1}}})
+	began := w.now
+	for len(w.view.TableNamed(orders).Ranges) > 1 && w.err == nil {
+		w.sleep(pollInterval)
+	}
+	if pace := records / pullRows / (w.now - began).Seconds(); pace < leastPace {
+		t.Errorf("the merge took %v, which is %.1f full pulls a second", w.now-began, pace)
+	}
+}

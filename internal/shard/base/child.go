@@ -31,6 +31,8 @@ type child struct {
 	// caughtUp says that in the last round every parent sent all that it had.
 	caughtUp bool
 	pulls    map[api.ShardID]*pulling
+	// So many of the last rounds in a row were long (pulls.go).
+	longRounds int
 }
 
 func newChild(m *machine, term shard.Term) *child {
@@ -118,10 +120,13 @@ func (c *child) serveEarly() {
 
 func (c *child) round(step *api.ReshardStep, finish func()) {
 	var answers []*wire.Pulled
-	left, failed := 1, false
+	left, failed, began := 1, false, c.term.Now()
 	ended := func() {
 		if left--; left == 0 {
-			c.endRound(answers, failed, finish)
+			c.endRound(answers, failed, func() {
+				c.timeRound(c.term.Now() - began)
+				finish()
+			})
 		}
 	}
 	for _, parent := range step.Parents {

@@ -27,8 +27,8 @@ const (
 	pullCopies = 2
 	// The pulls of a child that stays behind double in size after every few, up to a bound on the bytes from all its parents.
 	pullsPerDoubling, maxPullDoublings = 4, 4
-	// A pull is doubled so often if neither side has clients.
-	idlePullDoublings = 2
+	// A pull is doubled so often if neither side has clients, or if those wait far longer for links or disks anyway.
+	harmlessPullDoublings = 2
 )
 
 // parent answers the pulls of the shard's children.
@@ -105,8 +105,9 @@ func (p *parent) answerPull(req *shard.Request) {
 			trailBytes: max(roundTrailBytes/len(step.Parents), maxPullBytes/2), sealed: l.sealing,
 		}
 		doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings)
-		if e.tables = req.GetPull().Tables; req.GetPull().Idle && shard.HasNoClients(l.term) {
-			doublings = max(doublings, idlePullDoublings)
+		pull := req.GetPull()
+		if e.tables = pull.Tables; pull.Idle && shard.HasNoClients(l.term) || pull.Distant && hasTimeForCopies(l.term) {
+			doublings = max(doublings, harmlessPullDoublings)
 		}
 		if l.term.Now() < p.paces[req.From.Shard].brakeEnds { // With small pulls it would fall behind again at once.
 			doublings = maxPullDoublings

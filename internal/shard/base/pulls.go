@@ -8,6 +8,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -21,6 +23,25 @@ const (
 	// The catalog is told of pulls that have been failing for so long.
 	pullsStallAfter = 30 * time.Second
 )
+
+// Beside clients a child rests seven times as long as its round took, and a round takes two commits and a call however little
+// it brings. With distant nodes or slow disks a copy would crawl, and leave its lanes nearly all of its share. So its pulls then grow.
+const (
+	// A round is long from this time on, which is several times the work of a large pull. Beyond the second, a
+	// narrow link may be the cause, and a large pull would run out of time.
+	longRound, overlongRound = 20 * time.Millisecond, minPullTimeout / 5
+	// So many must come in a row.
+	distantAfter = 4
+)
+
+func (c *child) timeRound(took time.Duration) {
+	if c.longRounds++; took < longRound || took > overlongRound {
+		c.longRounds = 0
+	}
+}
+
+// hasTimeForCopies is false on a lane that is short of something, whose long rounds are a reason to hold back.
+func hasTimeForCopies(r shard.Replica) bool { return r.Allowance(cause.Copy, 0) >= sched.CopyShare }
 
 // pulling is how a child's pulls from one parent fare.
 type pulling struct {
@@ -63,7 +84,9 @@ func (c *child) pull(from *wire.Copy, done func(*wire.Reply)) {
 func (c *child) sendPull(p *pulling, from *wire.Copy) *openPull {
 	call, began := &openPull{from: from}, c.term.Now()
 	pull := &wire.Pull{From: from, Wait: c.caughtUp, Tables: !version.Lacks(c.term.View().Format, version.Format6)}
-	pull.Idle = pull.Tables && p.timeout == minPullTimeout && p.failure == nil && shard.HasNoClients(c.term)
+	if pull.Tables && p.timeout == minPullTimeout && p.failure == nil {
+		pull.Idle, pull.Distant = shard.HasNoClients(c.term), c.longRounds >= distantAfter && hasTimeForCopies(c.term)
+	}
 	req := &wire.Request{Op: &wire.Request_Pull{Pull: pull}}
 	c.term.Call(from.Parent, req, p.timeout, func(reply *wire.Reply) {
 		if took := c.term.Now() - began; p.last == call && (reply.Error == nil || took >= p.timeout/2) {

@@ -6,6 +6,8 @@
  * all, and lists none. The index and the parent may each have been rolled back to any point. A parent that was
  * rolled back may since have begun an era, whose LSNs lie beyond all earlier ones, and the index may have caught up with that.
  *
+ * The index may also have followed the cutover of a parent that was sealed again. The parent then reports nothing.
+ *
  * The index may call the value free only if it has the change, or the parent has listed it. Each -DNO_* removes one rule, and must fail.
  */
 #define MOST 3
@@ -13,6 +15,7 @@
 
 byte sealed, change;
 byte index, parent;          /* how much of that history each has */
+bool followed;
 byte indexLSN, parentLSN;    /* the last LSN of each, in whichever era */
 
 #ifdef NO_ERA_CHECK
@@ -35,12 +38,15 @@ init {
     fi;
     if
     :: index <= parent -> index = parent; indexLSN = parentLSN
+    :: index <= parent -> index = parent; indexLSN = parentLSN; followed = true; parent = 0; parentLSN = 0
     :: skip
     fi
   }
   if
 #ifdef NO_COPY_CHECK
   :: true ->
+#elif defined(NO_CHECK_AFTER_CUTOVER)
+  :: followed || hasLast(index, indexLSN) || hasLast(parent, parentLSN) ->
 #else
   :: hasLast(index, indexLSN) || hasLast(parent, parentLSN) ->
 #endif

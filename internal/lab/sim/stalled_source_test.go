@@ -286,11 +286,17 @@ func (w *signUps) copyIndexThatIsHeldUp() map[*machine]*disk {
 	return w.copyDisks(w.index)
 }
 
-// The index and two replicas of a split's parent return on snapshots from before a sign-up, which the third has missed.
-// Only the children still have the record, and no change log has its value.
-func TestNoLoginIsDeniedWhoseRecordOnlyAChildHasKept(t *testing.T) {
-	t.Parallel()
-	w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.aim = aimAt(fleetSize) })}
+// keptByChildren is a split table whose index, and two replicas of whose parent, have been put back on snapshots from before
+// a sign-up, which the third has missed. Only the children still have the record, and no change log has its value.
+type keptByChildren struct {
+	*signUps
+	// child has the record, on a machine that has not been put back.
+	child     api.ShardID
+	snapshots map[*machine]*disk
+}
+
+func newKeptByChildren(t *testing.T, seed uint64) *keptByChildren {
+	w := &signUps{world: plainWorld(t, seed, func(s *settings) { s.aim = aimAt(fleetSize) })}
 	w.load = newWorkload(w.world)
 	w.load.byEmail.definition.Shards = 1
 	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 1}}
@@ -308,7 +314,13 @@ func TestNoLoginIsDeniedWhoseRecordOnlyAChildHasKept(t *testing.T) {
 	at := slices.IndexFunc(holders, func(m *machine) bool { return m != w.truths[parent].leader().machine })
 	holders[at].parted = parent
 	snapshots := w.copyDisks(slices.Concat(w.holders(index), holders[:at], holders[at+1:]))
-	if !w.signsUp(0, "ada") {
+	childOf := func(id int64) api.ShardID {
+		return schema.RecordShard(&api.Table{Key: w.table.Key, Ranges: children}, must(schema.ExactKey(w.table, fields{"id": id}.Encode())))
+	}
+	for !slices.ContainsFunc(w.holders(childOf(w.first)), func(m *machine) bool { return snapshots[m] == nil }) {
+		w.first++
+	}
+	if !w.signsUp(w.first, "ada") {
 		w.fail("the sign-up fails")
 	}
 	w.await("the children to serve", func() bool {
@@ -317,13 +329,46 @@ func TestNoLoginIsDeniedWhoseRecordOnlyAChildHasKept(t *testing.T) {
 	})
 	w.sleep(20 * time.Millisecond)
 	w.putBack(snapshots)
-	w.bootAll(snapshots)
-	w.sleep(5 * time.Second)
+	return &keptByChildren{signUps: w, child: childOf(w.first), snapshots: snapshots}
+}
 
+func (w *keptByChildren) deniesNoLogin() {
 	login := &api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": "ada"}.Encode()}
 	c := w.newClient("client")
 	c.timeout = 2 * time.Second
-	if reply, err := c.ask(index, &wire.Request{Op: &wire.Request_Query{Query: login}}); err == nil && len(reply.GetQuery().GetRecords()) == 0 {
+	reply, err := c.ask(w.table.Indexes[0].Ranges[0].Shard, &wire.Request{Op: &wire.Request_Query{Query: login}})
+	if err == nil && len(reply.GetQuery().GetRecords()) == 0 {
 		w.fail("the login is denied")
+	}
+}
+
+func TestNoLoginIsDeniedWhoseRecordOnlyAChildHasKept(t *testing.T) {
+	t.Parallel()
+	w := newKeptByChildren(t, 1)
+	w.bootAll(w.snapshots)
+	w.sleep(5 * time.Second)
+	w.deniesNoLogin()
+}
+
+// The parent is sealed again, without the sign-up, and the index follows that cutover. Its next inquest asks only the children.
+// The one that has the record has no majority, and so cannot refuse its fetches.
+func TestNoLoginIsDeniedWhoseRecordOnlyAStalledChildHasKept(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		w := newKeptByChildren(t, seed)
+		for _, m := range w.machines {
+			m.parted = 0
+		}
+		holders := w.holders(w.child)
+		for _, m := range holders {
+			m.parted = w.child
+		}
+		w.bootAll(w.snapshots)
+		w.sleep(4 * time.Second)
+		dark := holders[slices.IndexFunc(holders, func(m *machine) bool { return w.snapshots[m] != nil })]
+		dark.crash(true)
+		dark.held++
+		w.sleep(4 * time.Second)
+		w.deniesNoLogin()
 	}
 }

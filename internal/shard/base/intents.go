@@ -166,7 +166,8 @@ func (l *leader) replyWhenApplied(
 		req.Reply(&wire.Reply{})
 	case len(open) == 0 && req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
 		// The homes of these branches may be stalled, and each may have committed there.
-		undecided := &wire.PendingValues{Through: l.state.Lsn}
+		undecided := &wire.PendingValues{Through: l.state.Lsn, Copied: l.copiedAncestors()}
+		version.Strip(l.term.View().Format, undecided)
 		for _, b := range branches {
 			undecided.Values = appendTaken(undecided.Values, b.whole.commit.Mutations, req.From.Shard)
 		}

@@ -32,8 +32,9 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 		said.MoreAfter = feed.Through
 		return said
 	}
+	said.Copied = m.copiedAncestors()
 	if len(q.Children) > 0 {
-		m.accountForCopies(said, q)
+		said.Listed = (&wire.Ancestor{Shard: m.id, Eras: m.timelines.Eras, Last: m.state.Lsn}).CloneVT()
 	}
 	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
 		list(branch.Change.Mutations)
@@ -76,18 +77,15 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 	return said
 }
 
-// accountForCopies has a child say how much it has copied of its parents, and a parent how far its list reaches.
-func (m *machine) accountForCopies(said *wire.PendingValues, q *wire.ListPending) {
-	if !topology.Has(q.Children, m.id) {
-		said.Listed = (&wire.Ancestor{Shard: m.id, Eras: m.timelines.Eras, Last: m.state.Lsn}).CloneVT()
-		return
-	}
+// copiedAncestors returns how the shards ended whose records this one has copied. Its change log has none of their values.
+func (m *machine) copiedAncestors() (copied []*wire.Ancestor) {
 	for _, a := range m.timelines.Ancestors {
-		said.Copied = append(said.Copied, a.CloneVT())
+		copied = append(copied, a.CloneVT())
 	}
 	for _, c := range m.state.Copies {
-		said.Copied = appendParent(said.Copied, c)
+		copied = appendParent(copied, c)
 	}
+	return copied
 }
 
 // appendParent adds a parent that a child has copied to its end. Until then, a parent that is rolled back has the child begin again.

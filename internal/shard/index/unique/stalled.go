@@ -28,6 +28,7 @@ import (
 // before this shard was rolled back. So all replicas of that step's parents and children report pending values, stalled or not.
 // A child lists only its own changes, and leaves the rest to its parents. But those may have been rolled back too, and have lost
 // a change that it has copied. So the shard also waits until it, or a parent's report, has each parent's last change.
+// That holds after the cutover too, since the shard may have followed a parent that was sealed again without the change.
 // model/pendingvalues_split.pml checks that.
 
 // askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
@@ -47,7 +48,7 @@ type inquest struct {
 	heard map[shard.Address]api.LSN
 	// steps has the cutovers that the catalog has made while the inquest was open. Their children count as sources.
 	steps []*api.ReshardStep
-	// copied has the last change of each source that a child has reported, and listed how far the parents' own reports reach.
+	// copied has the last change of each ancestor that a child has reported, and listed how far the parents' own reports reach.
 	copied map[token.Position]bool
 	listed map[shard.Address]*wire.Ancestor
 }
@@ -178,6 +179,7 @@ func (w *Witness) openInquest(q *inquest) {
 			}
 			// No feed of this source counts as current while it has those branches.
 			q.unsettle(undecided)
+			w.noteCopied(q, undecided)
 			w.ingest.CatchUpTo(source.Shard, undecided.Through, accountFor)
 		})
 	}
@@ -186,6 +188,17 @@ func (w *Witness) openInquest(q *inquest) {
 func (q *inquest) unsettle(pendingValues *wire.PendingValues) {
 	for _, value := range pendingValues.GetValues() {
 		q.unsettled[string(value)] = true
+	}
+}
+
+// noteCopied keeps the last change of each ancestor that a source names. It leaves out those that ended before the build
+// began and that no scan has told of yet, since the scan will bring their values.
+func (w *Witness) noteCopied(q *inquest, pendingValues *wire.PendingValues) {
+	for _, a := range pendingValues.Copied {
+		isParent := func(step *api.ReshardStep) bool { return topology.Has(step.Parents, a.Shard) }
+		if w.state.Ancestor(a.Shard) != nil || topology.Has(q.ranges, a.Shard) || slices.ContainsFunc(q.steps, isParent) {
+			q.copied[token.Position{Table: w.state.Table.Id, Shard: a.Shard, Era: wire.ShardEraOf(a.Eras, a.Last), LSN: a.Last}] = true
+		}
 	}
 }
 
@@ -203,11 +216,7 @@ func (w *Witness) Hear(from shard.Address, pendingValues *wire.PendingValues) {
 		}
 		return
 	}
-	for _, parent := range pendingValues.Copied {
-		if topology.Has(q.ranges, parent.Shard) {
-			q.copied[token.Position{Table: w.state.Table.Id, Shard: parent.Shard, Era: wire.ShardEraOf(parent.Eras, parent.Last), LSN: parent.Last}] = true
-		}
-	}
+	w.noteCopied(q, pendingValues)
 	if pendingValues.Listed != nil {
 		q.listed[from] = pendingValues.Listed.CloneVT()
 	}

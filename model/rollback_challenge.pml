@@ -4,6 +4,7 @@
  * Node A is resumed. Its partner B has not heard it since the snapshot, and has therefore noticed a silence or restarted. The
  * witness has, and is in reach: it answers before A's patience ends. A frame of the witness from before the snapshot may still be
  * in A's buffers. B must never heed A's replicas, since the two would be a majority without the witness's writes.
+ * Nor may it confirm A's term to a third node.
  *
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -17,7 +18,7 @@ typedef Node { byte takenInAll, asked, askedAfter, met, echoed, buffered }
 Node a, snapshot;
 byte challenge = 1;   /* B's */
 byte heardByWitness;
-bool saved, resumed, gap;
+bool saved, resumed, gap, heeded;
 
 init {
   do
@@ -33,7 +34,14 @@ init {
        if :: gap -> challenge++ :: else fi;
 #endif
        gap = false;
-       assert(!resumed || a.met != challenge)
+       heeded = (a.met == challenge);
+       assert(!resumed || !heeded)
+    /* B confirms A's term. */
+#ifdef NO_DOUBT_OF_LEADER
+    :: assert(!resumed)
+#else
+    :: heeded && !gap -> assert(!resumed)
+#endif
     /* From B to A. */
     :: (!saved || resumed) && a.takenInAll < MAX ->
        a.takenInAll++;

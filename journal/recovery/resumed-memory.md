@@ -39,11 +39,21 @@ These look, to the nodes in reach, exactly like something after which a majority
 | No node that has heard the machine since its snapshot answers within 2 s. | A pause, and the death of those nodes |
 | A majority is resumed together, or the partner's clocks stood still meanwhile, so that it notices no silence. This lasts until a better node's first frame. | A third node whose frames are late, for which no write waits |
 
-These could be told apart in principle, at the price of a sync for each frame or a wait after each late heartbeat.
+## A third node's check
 
-- The partner's silence is shorter than a second, in which the machine ran on, was stopped and was resumed.
-- A third node checks a row at a resumed leader, and has its term confirmed by the stale partner, in the moment before any witness's frame.
-- The lost time is shorter than the second between two probes, and a process restarts before the node hears its witness:
-  either the witness, or the resumed node after it has synced as much again.
+A node that checks a row asks the leader for it and the followers for their terms. No frame of the leader reaches a follower in that, so the challenge held nothing up, and a resumed
+leader's old row was confirmed. The question now names the leader, and a follower answers only if it would heed that node's next frame. Otherwise the caller asks the leader again after 25 ms, to make its own round.
+Doubting every member instead would have needed no name, but would have cost those 25 ms whenever any follower returned.
+
+## A snapshot that is under a second old
+
+A is resumed, W has heard it since, and B has noticed no silence of a second. In the other history nothing is resumed, and W dies at the moment of the snapshot.
+A and B exchange the same bytes in both (`TestAYoungSnapshotLooksLikeTheDeathOfItsWitness`), and in the second they must serve.
+
+One wait does not help. The snapshot may be younger than the gap between two heartbeats, so a rollback may have come just before *any* decision that A and B make without W. Each write
+and each read would have to wait its own 2 s for W, for as long as W is dead. So there must be a least silence, and only its length is a choice. It could be 0.5 s, below which a resting node's one late heartbeat
+would count. We kept a second: each challenge beside a dead partner stops a majority for 2 s, stalls of half a second happen on busy hosts, and in that time a machine would have to run on, be stopped and be resumed.
+
+A witness that restarts within a second of hearing A has stored nothing of it, and is then a node that has not heard A. Only a sync for each frame would change that. The same holds if the resumed node syncs as much again and restarts before it hears W.
 
 No test resumes a real process's memory. The package's tests copy a detector, and the simulation sets back a marker and a disk.

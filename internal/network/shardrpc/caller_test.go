@@ -34,7 +34,7 @@ type caller struct {
 }
 
 func newCaller(t *testing.T) *caller {
-	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
+	listed := &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1, Replica: 1}, {Node: 2, Replica: 2}, {Node: 3, Replica: 3}}}
 	c := &caller{t: t, peers: map[api.NodeID]liveness.Peer{}, view: (&topology.View{}).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{listed}})}
 	c.Caller = New(sched.NewLoop(c).NewLane(1, nil, nil), c)
 	c.call()
@@ -50,6 +50,9 @@ func (c *caller) Peer(node api.NodeID) liveness.Peer { return c.peers[node] }
 func (c *caller) Missed(node api.NodeID) { c.missed = append(c.missed, node) }
 
 func (c *caller) Send(node api.NodeID, e *wire.Envelope) {
+	if ask := e.GetReadIndex(); ask != nil && ask.From != 1 {
+		c.t.Errorf("a follower is asked about replica %d, and not about the leader", ask.From)
+	}
 	c.asked, c.id, c.last = append(c.asked, node), e.Call, e
 }
 

@@ -16,7 +16,8 @@ import (
 // The leader answers unconfirmed, and says in which term and among which
 // voters. The answer stands once a majority of those, asked after the call
 // began, has known no later term. That is ReadIndex's own condition: no other
-// leader can have committed anything by then.
+// leader can have committed anything by then. The question names the leader, since a
+// follower does not vouch for one that may have been rolled back (package rollback).
 
 // A leader whose leadership is not borne out in this time is asked again, to make the round itself.
 const checkWithin = 25 * time.Millisecond
@@ -35,18 +36,22 @@ type check struct {
 func (c *call) askFollowers(leader api.NodeID) {
 	r, shard := c.caller, c.envelope.ToShard
 	members, alive := r.node.View().Shard(shard).GetMembers(), 0
+	var leading api.ReplicaID
 	for _, m := range members {
+		if m.Node == leader {
+			leading = m.Replica
+		}
 		if peer := r.node.Peer(m.Node); peer.Watched && !peer.Down && !m.Leaving {
 			alive++
 		}
 	}
-	if alive < len(members) {
+	if alive < len(members) || leading == 0 {
 		return
 	}
 	c.check, c.envelope.CallerChecks = &check{leader: leader, dueAt: r.lane.Now() + checkWithin}, true
 	for _, m := range members {
 		if m.Node != leader {
-			ask := &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{To: m.Replica}}
+			ask := &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{From: leading, To: m.Replica}}
 			r.node.Send(m.Node, &wire.Envelope{ToShard: shard, FromShard: c.envelope.FromShard, Call: c.envelope.Call, Body: ask})
 		}
 	}

@@ -152,7 +152,7 @@ func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire
 		ask := e.GetReadIndex()
 		if ask == nil || ask.Ack {
 			left = append(left, e)
-		} else if h.mayAnswer(ask) && (h.terms.Answer(ask, h.cfg.Run, h.cfg.Clock.Now()) || h.terms.AnswerInPlace(e)) {
+		} else if h.mayAnswer(ask) && !h.doubtsLeader(e) && (h.terms.Answer(ask, h.cfg.Run, h.cfg.Clock.Now()) || h.terms.AnswerInPlace(e)) {
 			*e = wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: e.Body}
 			if from == h.cfg.Node {
 				left = append(left, e)

@@ -83,6 +83,18 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 	return withoutReplicasTalk(frame.Envelopes)
 }
 
+// doubtsLeader reports whether a round is a third node's check of a leader that may have been rolled back. The answer would
+// make a majority with that leader, as if this node had heeded it. A caller of the last release names no leader.
+func (h *Host) doubtsLeader(e *wire.Envelope) bool {
+	leader := e.GetReadIndex().From
+	if e.Call == 0 || leader == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(h.View().Shard(e.ToShard).GetMembers(), func(m *api.Member) bool {
+		return m.Replica == leader && h.rollbacks.Heeds(m.Node, h.cfg.Clock.Now())
+	})
+}
+
 func (h *Host) noteRollback(shownBy api.NodeID) {
 	known := h.rollbacks.noticed.Swap(true)
 	if !known {

@@ -27,6 +27,8 @@ type challenges struct {
 	// silences counts those of the peer, whose last frame came at heardAt.
 	silences uint32
 	heardAt  time.Duration
+	// heededUntil is when its silence will call for a new challenge, or 0 while it has one to meet.
+	heededUntil time.Duration
 
 	// asked is the peer's latest challenge, which came at askedAt, and made takenInAll reach askedAfter.
 	asked, met uint32
@@ -48,6 +50,14 @@ func (d *Detector) Watch(partners []api.NodeID) {
 		_, p.watched = slices.BinarySearch(partners, node.(api.NodeID))
 		p.mu.Unlock()
 	}
+}
+
+// Heeds reports whether a peer's next frame would be heeded. If not, this node must not vouch for its replicas to others either.
+func (d *Detector) Heeds(node api.NodeID, now time.Duration) bool {
+	p := d.peer(node)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now < p.heededUntil
 }
 
 // challengeFor returns 0 if there is none.

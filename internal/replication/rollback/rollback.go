@@ -116,6 +116,7 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 	defer p.mu.Unlock()
 	if len(b) < Bytes {
 		p.echoed = d.takenInAll.Load() // The peer runs an earlier release, and has no better answer.
+		p.heededUntil = now + SilenceBeforeChallenge
 		return Heed
 	}
 	own, echo, rest := d.stampFor(p), readStamp(b[stampBytes:]), b[2*stampBytes:]
@@ -131,8 +132,10 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 	}
 	d.noteChallenge(p, le.Uint32(rest[12:]), takenInAll, now)
 	if p.noteFrame(now); p.watched && le.Uint32(rest[16:]) != d.challengeFor(p) {
+		p.heededUntil = 0
 		return Hold
 	}
+	p.heededUntil = p.heardAt + SilenceBeforeChallenge
 	return Heed
 }
 

@@ -155,6 +155,44 @@ func TestAfterASilenceANodeIsHeededOnceItsPartnersHaveAnswered(t *testing.T) {
 	}
 }
 
+// The limit in docs/promises.md. Node 0 is resumed within a second, and node 2, which knows that, is not heard meanwhile.
+// Nodes 0 and 1 exchange the very bytes that they would if node 2 had simply died.
+func TestAYoungSnapshotLooksLikeTheDeathOfItsWitness(t *testing.T) {
+	history := func(rolledBack bool) (exchanged []byte, n *nodes) {
+		n = newNodes()
+		n[1].Watch([]api.NodeID{0, 2})
+		now := time.Second
+		talk := func(a, b api.NodeID) {
+			for range 3 {
+				for _, way := range [][2]api.NodeID{{a, b}, {b, a}} {
+					stamps := n[way[0]].Append(nil, way[1])
+					exchanged = append(append(exchanged, stamps...), byte(n[way[1]].Take(way[0], stamps, now)))
+				}
+				n[0].MeetChallenges(slices.Values([]api.NodeID{1, 2}), now)
+			}
+		}
+		talk(0, 1)
+		talk(0, 2)
+		talk(0, 1)
+		if saved := n[0].snapshot(); rolledBack {
+			n.sync(0)
+			n.send(0, 2)
+			n[0] = saved
+		}
+		now += SilenceBeforeChallenge - 1
+		talk(0, 1)
+		return exchanged, n
+	}
+	afterDeath, _ := history(false)
+	afterRollback, n := history(true)
+	if !slices.Equal(afterDeath, afterRollback) {
+		t.Error("the two histories differ, so the rollback could be noticed")
+	}
+	if n.send(2, 0) {
+		t.Error("the witness's first frame does not show the rollback")
+	}
+}
+
 func BenchmarkAFrame(b *testing.B) {
 	n, buffer := newNodes(), make([]byte, 0, Bytes)
 	for b.Loop() {

@@ -41,7 +41,9 @@ func TestACopyEarnsTimeOnlyForItself(t *testing.T) {
 func TestAMergeBetweenDistantNodesKeepsItsPace(t *testing.T) {
 	t.Parallel()
 	const records, writers, pullRows = 600, 40, 8
-	w := plainWorld(t, 1, func(s *settings) { s.aim, s.networkDelay, s.diskDelay = aimAt(3), 30*time.Millisecond, 10*time.Millisecond })
+	w := plainWorld(t, 1, func(s *settings) {
+		s.aim, s.networkDelay, s.diskDelay = aimAt(3), 30*time.Millisecond, 10*time.Millisecond
+	})
 	w.resharding = &resharding{pullRows: pullRows}
 	alter := func(req *api.AlterRequest) {
 		w.operator.alter(req, nil)

@@ -105,8 +105,10 @@ type BaseCommand struct {
 	Txn     *TxnCommand `protobuf:"bytes,195,opt,name=txn,proto3" json:"txn,omitempty"`
 	// These take the place of all earlier ones.
 	Lapses *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
-	// With `define`: the bits of `moved_orders` for the indexes that it drops, whose moves nobody records from here on.
-	DroppedOrders uint64 `protobuf:"fixed64,22,opt,name=dropped_orders,json=droppedOrders,proto3" json:"dropped_orders,omitempty"`
+	// Alone or with `define`: see BaseState.
+	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	// With that: more bits for `moved_orders`. They are of the indexes that it drops, or in which rows have moved before it.
+	MovedOrders   uint64 `protobuf:"fixed64,22,opt,name=moved_orders,json=movedOrders,proto3" json:"moved_orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,9 +241,16 @@ func (x *BaseCommand) GetLapses() *Lapses {
 	return nil
 }
 
-func (x *BaseCommand) GetDroppedOrders() uint64 {
+func (x *BaseCommand) GetRecordsMoves() bool {
 	if x != nil {
-		return x.DroppedOrders
+		return x.RecordsMoves
+	}
+	return false
+}
+
+func (x *BaseCommand) GetMovedOrders() uint64 {
+	if x != nil {
+		return x.MovedOrders
 	}
 	return 0
 }
@@ -415,8 +424,6 @@ type Commit struct {
 	// The rows of local indexes that come and go.
 	LocalPuts    [][]byte `protobuf:"bytes,40,rep,name=local_puts,json=localPuts,proto3" json:"local_puts,omitempty"`
 	LocalDeletes [][]byte `protobuf:"bytes,41,rep,name=local_deletes,json=localDeletes,proto3" json:"local_deletes,omitempty"`
-	// Those of them that only change their places. From data format 6 on.
-	LocalMoves []*Move `protobuf:"bytes,42,rep,name=local_moves,json=localMoves,proto3" json:"local_moves,omitempty"`
 	// Set only while the table's changes are captured.
 	Capture *Capture `protobuf:"bytes,50,opt,name=capture,proto3" json:"capture,omitempty"`
 	// The result is to share a row with others.
@@ -633,13 +640,6 @@ func (x *Commit) GetLocalPuts() [][]byte {
 func (x *Commit) GetLocalDeletes() [][]byte {
 	if x != nil {
 		return x.LocalDeletes
-	}
-	return nil
-}
-
-func (x *Commit) GetLocalMoves() []*Move {
-	if x != nil {
-		return x.LocalMoves
 	}
 	return nil
 }
@@ -1383,8 +1383,10 @@ type BaseState struct {
 	MovedOrders uint64 `protobuf:"fixed64,45,opt,name=moved_orders,json=movedOrders,proto3" json:"moved_orders,omitempty"`
 	// The part of that which the shard has inherited.
 	InheritedOrders uint64 `protobuf:"fixed64,46,opt,name=inherited_orders,json=inheritedOrders,proto3" json:"inherited_orders,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Moves are recorded, and walks are exact. It is set for good by the first leader that hears of data format 6.
+	RecordsMoves  bool `protobuf:"varint,47,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
@@ -1611,6 +1613,13 @@ func (x *BaseState) GetInheritedOrders() uint64 {
 		return x.InheritedOrders
 	}
 	return 0
+}
+
+func (x *BaseState) GetRecordsMoves() bool {
+	if x != nil {
+		return x.RecordsMoves
+	}
+	return false
 }
 
 // DirtyLog has an entry for each commit after its start.
@@ -1850,6 +1859,7 @@ type Final struct {
 	TrailUntilMs int64 `protobuf:"varint,52,opt,name=trail_until_ms,json=trailUntilMs,proto3" json:"trail_until_ms,omitempty"`
 	// As in BaseState.
 	MovedOrders   uint64 `protobuf:"fixed64,53,opt,name=moved_orders,json=movedOrders,proto3" json:"moved_orders,omitempty"`
+	RecordsMoves  bool   `protobuf:"varint,54,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,6 +1948,13 @@ func (x *Final) GetMovedOrders() uint64 {
 		return x.MovedOrders
 	}
 	return 0
+}
+
+func (x *Final) GetRecordsMoves() bool {
+	if x != nil {
+		return x.RecordsMoves
+	}
+	return false
 }
 
 // Pull asks a parent for the next rows.
@@ -2766,8 +2783,6 @@ type TxnCommand struct {
 	Decision *TxnDecision `protobuf:"bytes,4,opt,name=decision,proto3" json:"decision,omitempty"`
 	// Decisions that every participant has applied.
 	Forget []*TxnID `protobuf:"bytes,5,rep,name=forget,proto3" json:"forget,omitempty"`
-	// The branch that is resolved has its moves recorded, even if it was prepared before data format 6.
-	RecordsMoves bool `protobuf:"varint,60,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	// The leader's timeline.
 	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2837,13 +2852,6 @@ func (x *TxnCommand) GetForget() []*TxnID {
 		return x.Forget
 	}
 	return nil
-}
-
-func (x *TxnCommand) GetRecordsMoves() bool {
-	if x != nil {
-		return x.RecordsMoves
-	}
-	return false
 }
 
 func (x *TxnCommand) GetTimeline() uint64 {
@@ -2947,7 +2955,7 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xf9\x04\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\x9a\x05\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2966,8 +2974,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
 	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\x12.\n" +
 	"\x03txn\x18\xc3\x01 \x01(\v2\x1b.ledgerline.wire.TxnCommandR\x03txn\x120\n" +
-	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\x12%\n" +
-	"\x0edropped_orders\x18\x16 \x01(\x06R\rdroppedOrders\"J\n" +
+	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\x12#\n" +
+	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x12!\n" +
+	"\fmoved_orders\x18\x16 \x01(\x06R\vmovedOrders\"J\n" +
 	"\x06Lapses\x12#\n" +
 	"\x06shards\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\x12\x1b\n" +
 	"\twithin_ms\x18\x02 \x03(\rR\bwithinMs\"\x93\x01\n" +
@@ -2976,7 +2985,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\x8d\t\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xd5\b\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -3007,9 +3016,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"refusedKey\x12\x1d\n" +
 	"\n" +
 	"local_puts\x18( \x03(\fR\tlocalPuts\x12#\n" +
-	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x126\n" +
-	"\vlocal_moves\x18* \x03(\v2\x15.ledgerline.wire.MoveR\n" +
-	"localMoves\x122\n" +
+	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x122\n" +
 	"\acapture\x182 \x01(\v2\x18.ledgerline.wire.CaptureR\acapture\x12 \n" +
 	"\vpack_result\x18\xa0\x01 \x01(\bR\n" +
 	"packResult\"?\n" +
@@ -3070,7 +3077,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xd3\b\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xf8\b\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -3103,7 +3110,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x14trail_left_behind_ms\x18\xb7\x02 \x01(\x03R\x11trailLeftBehindMs\x12.\n" +
 	"\x05moves\x18, \x01(\v2\x18.ledgerline.wire.MoveLogR\x05moves\x12!\n" +
 	"\fmoved_orders\x18- \x01(\x06R\vmovedOrders\x12)\n" +
-	"\x10inherited_orders\x18. \x01(\x06R\x0finheritedOrders\"W\n" +
+	"\x10inherited_orders\x18. \x01(\x06R\x0finheritedOrders\x12#\n" +
+	"\rrecords_moves\x18/ \x01(\bR\frecordsMoves\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -3125,7 +3133,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"trail_next\x18\xb7\x02 \x01(\x04R\ttrailNext\x12\x1e\n" +
 	"\n" +
-	"trail_read\x18\xb8\x02 \x01(\x04R\ttrailRead\"\xc1\x02\n" +
+	"trail_read\x18\xb8\x02 \x01(\x04R\ttrailRead\"\xe6\x02\n" +
 	"\x05Final\x12*\n" +
 	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
@@ -3134,7 +3142,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12%\n" +
 	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\x12$\n" +
 	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\x12!\n" +
-	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\"q\n" +
+	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\x12#\n" +
+	"\rrecords_moves\x186 \x01(\bR\frecordsMoves\"q\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +
@@ -3198,15 +3207,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\fR\x05table\x12!\n" +
 	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x14\n" +
 	"\x05added\x18\x06 \x01(\x04R\x05added\x12\x19\n" +
-	"\blast_key\x18\a \x01(\fR\alastKey\"\xdb\x02\n" +
+	"\blast_key\x18\a \x01(\fR\alastKey\"\xb6\x02\n" +
 	"\n" +
 	"TxnCommand\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\aprepare\x128\n" +
 	"\aresolve\x18\x02 \x01(\v2\x1e.ledgerline.wire.TxnResolutionR\aresolve\x122\n" +
 	"\x06commit\x18\x03 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\x06commit\x128\n" +
 	"\bdecision\x18\x04 \x01(\v2\x1c.ledgerline.wire.TxnDecisionR\bdecision\x12.\n" +
-	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12#\n" +
-	"\rrecords_moves\x18< \x01(\bR\frecordsMoves\x12\x1a\n" +
+	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x86\x02\n" +
 	"\tTxnBranch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x12'\n" +
@@ -3267,19 +3275,18 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Attempt)(nil),           // 32: ledgerline.wire.Attempt
 	(*Mutation)(nil),          // 33: ledgerline.wire.Mutation
 	(*api.Error)(nil),         // 34: ledgerline.v1.Error
-	(*Move)(nil),              // 35: ledgerline.wire.Move
-	(*api.Unindexable)(nil),   // 36: ledgerline.v1.Unindexable
-	(*ShardEra)(nil),          // 37: ledgerline.wire.ShardEra
-	(*Ancestor)(nil),          // 38: ledgerline.wire.Ancestor
-	(*api.TimeSpan)(nil),      // 39: ledgerline.v1.TimeSpan
-	(*MoveLog)(nil),           // 40: ledgerline.wire.MoveLog
-	(*Position)(nil),          // 41: ledgerline.wire.Position
-	(*api.TrailEntry)(nil),    // 42: ledgerline.v1.TrailEntry
-	(*api.ChangeRank)(nil),    // 43: ledgerline.v1.ChangeRank
-	(*api.HashSpan)(nil),      // 44: ledgerline.v1.HashSpan
-	(*TxnResolution)(nil),     // 45: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),       // 46: ledgerline.wire.TxnDecision
-	(*TxnID)(nil),             // 47: ledgerline.wire.TxnID
+	(*api.Unindexable)(nil),   // 35: ledgerline.v1.Unindexable
+	(*ShardEra)(nil),          // 36: ledgerline.wire.ShardEra
+	(*Ancestor)(nil),          // 37: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 38: ledgerline.v1.TimeSpan
+	(*MoveLog)(nil),           // 39: ledgerline.wire.MoveLog
+	(*Position)(nil),          // 40: ledgerline.wire.Position
+	(*api.TrailEntry)(nil),    // 41: ledgerline.v1.TrailEntry
+	(*api.ChangeRank)(nil),    // 42: ledgerline.v1.ChangeRank
+	(*api.HashSpan)(nil),      // 43: ledgerline.v1.HashSpan
+	(*TxnResolution)(nil),     // 44: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),       // 45: ledgerline.wire.TxnDecision
+	(*TxnID)(nil),             // 46: ledgerline.wire.TxnID
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -3299,61 +3306,60 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	34, // 14: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	6,  // 15: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
 	5,  // 16: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
-	35, // 17: ledgerline.wire.Commit.local_moves:type_name -> ledgerline.wire.Move
-	21, // 18: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
-	8,  // 19: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	34, // 20: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	33, // 21: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	36, // 22: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	37, // 23: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
-	38, // 24: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
-	39, // 25: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	32, // 26: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	11, // 27: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	13, // 28: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	39, // 29: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	31, // 30: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
-	15, // 31: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
-	16, // 32: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
-	23, // 33: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
-	2,  // 34: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
-	40, // 35: ledgerline.wire.BaseState.moves:type_name -> ledgerline.wire.MoveLog
-	41, // 36: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
-	17, // 37: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	39, // 38: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	39, // 39: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	30, // 40: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	38, // 41: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
-	23, // 42: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
-	16, // 43: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
-	16, // 44: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
-	20, // 45: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
-	20, // 46: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	42, // 47: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
-	22, // 48: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	25, // 49: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	24, // 50: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
-	43, // 51: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
-	44, // 52: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
-	43, // 53: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
-	44, // 54: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
-	24, // 55: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
-	43, // 56: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
-	20, // 57: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	29, // 58: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	45, // 59: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	29, // 60: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	46, // 61: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	47, // 62: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	47, // 63: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 64: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 65: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	42, // 66: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	21, // 17: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
+	8,  // 18: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	34, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	33, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	35, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	36, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
+	37, // 23: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	38, // 24: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	32, // 25: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	11, // 26: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	13, // 27: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	38, // 28: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	31, // 29: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
+	15, // 30: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	16, // 31: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	23, // 32: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	2,  // 33: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
+	39, // 34: ledgerline.wire.BaseState.moves:type_name -> ledgerline.wire.MoveLog
+	40, // 35: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	17, // 36: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	38, // 37: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	38, // 38: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	30, // 39: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	37, // 40: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	23, // 41: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	16, // 42: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	16, // 43: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	20, // 44: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	20, // 45: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	41, // 46: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
+	22, // 47: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	25, // 48: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	24, // 49: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
+	42, // 50: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
+	43, // 51: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
+	42, // 52: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
+	43, // 53: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 54: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	42, // 55: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 56: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 57: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	44, // 58: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 59: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	45, // 60: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	46, // 61: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	46, // 62: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 63: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 64: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	41, // 65: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

@@ -38,7 +38,8 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Load = m.Load.CloneVT()
 	r.Txn = m.Txn.CloneVT()
 	r.Lapses = m.Lapses.CloneVT()
-	r.DroppedOrders = m.DroppedOrders
+	r.RecordsMoves = m.RecordsMoves
+	r.MovedOrders = m.MovedOrders
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -204,13 +205,6 @@ func (m *Commit) CloneVT() *Commit {
 			tmpContainer[k] = tmpBytes
 		}
 		r.LocalDeletes = tmpContainer
-	}
-	if rhs := m.LocalMoves; rhs != nil {
-		tmpContainer := make([]*Move, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.LocalMoves = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -523,6 +517,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Moves = m.Moves.CloneVT()
 	r.MovedOrders = m.MovedOrders
 	r.InheritedOrders = m.InheritedOrders
+	r.RecordsMoves = m.RecordsMoves
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -667,6 +662,7 @@ func (m *Final) CloneVT() *Final {
 	r.CapturedApart = m.CapturedApart
 	r.TrailUntilMs = m.TrailUntilMs
 	r.MovedOrders = m.MovedOrders
+	r.RecordsMoves = m.RecordsMoves
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Table = vtpb.CloneVT()
@@ -1021,7 +1017,6 @@ func (m *TxnCommand) CloneVT() *TxnCommand {
 	r.Resolve = m.Resolve.CloneVT()
 	r.Commit = m.Commit.CloneVT()
 	r.Decision = m.Decision.CloneVT()
-	r.RecordsMoves = m.RecordsMoves
 	r.Timeline = m.Timeline
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TxnID, len(rhs))
@@ -1118,7 +1113,10 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 	if this.Reconciled != that.Reconciled {
 		return false
 	}
-	if this.DroppedOrders != that.DroppedOrders {
+	if this.MovedOrders != that.MovedOrders {
+		return false
+	}
+	if this.RecordsMoves != that.RecordsMoves {
 		return false
 	}
 	if !this.Fill.EqualVT(that.Fill) {
@@ -1348,23 +1346,6 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		vy := that.LocalDeletes[i]
 		if string(vx) != string(vy) {
 			return false
-		}
-	}
-	if len(this.LocalMoves) != len(that.LocalMoves) {
-		return false
-	}
-	for i, vx := range this.LocalMoves {
-		vy := that.LocalMoves[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Move{}
-			}
-			if q == nil {
-				q = &Move{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
 		}
 	}
 	if !this.Capture.EqualVT(that.Capture) {
@@ -1904,6 +1885,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.InheritedOrders != that.InheritedOrders {
 		return false
 	}
+	if this.RecordsMoves != that.RecordsMoves {
+		return false
+	}
 	if !this.Captured.EqualVT(that.Captured) {
 		return false
 	}
@@ -2077,6 +2061,9 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if this.MovedOrders != that.MovedOrders {
+		return false
+	}
+	if this.RecordsMoves != that.RecordsMoves {
 		return false
 	}
 	if this.EraDue != that.EraDue {
@@ -2588,9 +2575,6 @@ func (this *TxnCommand) EqualVT(that *TxnCommand) bool {
 	if this.Timeline != that.Timeline {
 		return false
 	}
-	if this.RecordsMoves != that.RecordsMoves {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2743,9 +2727,21 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.DroppedOrders != 0 {
+	if m.RecordsMoves {
+		i--
+		if m.RecordsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.MovedOrders != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DroppedOrders))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MovedOrders))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3039,20 +3035,6 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
-	}
-	if len(m.LocalMoves) > 0 {
-		for iNdEx := len(m.LocalMoves) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.LocalMoves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2
-			i--
-			dAtA[i] = 0xd2
-		}
 	}
 	if len(m.LocalDeletes) > 0 {
 		for iNdEx := len(m.LocalDeletes) - 1; iNdEx >= 0; iNdEx-- {
@@ -4051,6 +4033,18 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.RecordsMoves {
+		i--
+		if m.RecordsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.InheritedOrders != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InheritedOrders))
@@ -4522,6 +4516,18 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.RecordsMoves {
+		i--
+		if m.RecordsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MovedOrders != 0 {
 		i -= 8
@@ -5433,18 +5439,6 @@ func (m *TxnCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RecordsMoves {
-		i--
-		if m.RecordsMoves {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.Timeline != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
@@ -5649,8 +5643,11 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Reconciled {
 		n += 3
 	}
-	if m.DroppedOrders != 0 {
+	if m.MovedOrders != 0 {
 		n += 10
+	}
+	if m.RecordsMoves {
+		n += 3
 	}
 	if m.Fill != nil {
 		l = m.Fill.SizeVT()
@@ -5833,12 +5830,6 @@ func (m *Commit) SizeVT() (n int) {
 	if len(m.LocalDeletes) > 0 {
 		for _, b := range m.LocalDeletes {
 			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.LocalMoves) > 0 {
-		for _, e := range m.LocalMoves {
-			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6209,6 +6200,9 @@ func (m *BaseState) SizeVT() (n int) {
 	if m.InheritedOrders != 0 {
 		n += 10
 	}
+	if m.RecordsMoves {
+		n += 3
+	}
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6357,6 +6351,9 @@ func (m *Final) SizeVT() (n int) {
 	}
 	if m.MovedOrders != 0 {
 		n += 10
+	}
+	if m.RecordsMoves {
+		n += 3
 	}
 	if m.EraDue {
 		n += 3
@@ -6734,9 +6731,6 @@ func (m *TxnCommand) SizeVT() (n int) {
 	if m.Timeline != 0 {
 		n += 9
 	}
-	if m.RecordsMoves {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7073,14 +7067,34 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Reconciled = bool(v != 0)
 		case 22:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DroppedOrders", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedOrders", wireType)
 			}
-			m.DroppedOrders = 0
+			m.MovedOrders = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DroppedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.MovedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsMoves = bool(v != 0)
 		case 42:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fill", wireType)
@@ -8308,40 +8322,6 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LocalDeletes = append(m.LocalDeletes, dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 42:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LocalMoves", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LocalMoves = append(m.LocalMoves, &Move{})
-			if err := m.LocalMoves[len(m.LocalMoves)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
 			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
@@ -10555,6 +10535,26 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InheritedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsMoves = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Captured", wireType)
@@ -11433,6 +11433,26 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MovedOrders = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsMoves = bool(v != 0)
 		case 125:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)
@@ -13591,26 +13611,6 @@ func (m *TxnCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecordsMoves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,8 @@ type IndexCommand struct {
 	Cutover *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
 	// With `retired`: another build of the index enforces all that this one does.
 	Redundant bool `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// Alone or with `define`: see IndexState.
+	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	// With validated: the values that several records of a rebuild still share. From format 5 on.
 	Shared        []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -189,6 +191,13 @@ func (x *IndexCommand) GetRedundant() bool {
 	return false
 }
 
+func (x *IndexCommand) GetRecordsMoves() bool {
+	if x != nil {
+		return x.RecordsMoves
+	}
+	return false
+}
+
 func (x *IndexCommand) GetShared() []*api.Duplicate {
 	if x != nil {
 		return x.Shared
@@ -230,7 +239,9 @@ type IndexState struct {
 	// nil until a row has moved.
 	Moves *MoveLog `protobuf:"bytes,21,opt,name=moves,proto3" json:"moves,omitempty"`
 	// Rows may have moved before this build began.
-	MovedBefore   bool `protobuf:"varint,22,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
+	MovedBefore bool `protobuf:"varint,22,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
+	// Moves are recorded, and walks are exact. It is set for good by the first leader that hears of data format 6.
+	RecordsMoves  bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +430,13 @@ func (x *IndexState) GetMovedBefore() bool {
 	return false
 }
 
+func (x *IndexState) GetRecordsMoves() bool {
+	if x != nil {
+		return x.RecordsMoves
+	}
+	return false
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -485,7 +503,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x86\x05\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xab\x05\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
 	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
@@ -501,8 +519,9 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\rlogged_vector\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\floggedVector\x12\x18\n" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
-	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x121\n" +
-	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\xf7\x06\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12#\n" +
+	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x121\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\x9c\a\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -530,7 +549,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\x121\n" +
 	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\x12.\n" +
 	"\x05moves\x18\x15 \x01(\v2\x18.ledgerline.wire.MoveLogR\x05moves\x12!\n" +
-	"\fmoved_before\x18\x16 \x01(\bR\vmovedBefore\"\x88\x01\n" +
+	"\fmoved_before\x18\x16 \x01(\bR\vmovedBefore\x12#\n" +
+	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +

@@ -37,6 +37,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	r.Vacant = m.Vacant
 	r.Cleared = m.Cleared
 	r.Redundant = m.Redundant
+	r.RecordsMoves = m.RecordsMoves
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -102,6 +103,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.HasTransfers = m.HasTransfers
 	r.Moves = m.Moves.CloneVT()
 	r.MovedBefore = m.MovedBefore
+	r.RecordsMoves = m.RecordsMoves
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -275,6 +277,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 		}
 	}
 	if this.Cleared != that.Cleared {
+		return false
+	}
+	if this.RecordsMoves != that.RecordsMoves {
 		return false
 	}
 	if equal, ok := interface{}(this.Cutover).(interface{ EqualVT(*api.ReshardStep) bool }); ok {
@@ -480,6 +485,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 	if this.MovedBefore != that.MovedBefore {
 		return false
 	}
+	if this.RecordsMoves != that.RecordsMoves {
+		return false
+	}
 	if this.ReleasedUs != that.ReleasedUs {
 		return false
 	}
@@ -636,6 +644,18 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.RecordsMoves {
+		i--
+		if m.RecordsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Cleared != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cleared))
@@ -871,6 +891,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RecordsMoves {
+		i--
+		if m.RecordsMoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.MovedBefore {
 		i--
@@ -1250,6 +1282,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 	if m.Cleared != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cleared))
 	}
+	if m.RecordsMoves {
+		n += 3
+	}
 	if m.Cutover != nil {
 		if size, ok := interface{}(m.Cutover).(interface {
 			SizeVT() int
@@ -1380,6 +1415,9 @@ func (m *IndexState) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MovedBefore {
+		n += 3
+	}
+	if m.RecordsMoves {
 		n += 3
 	}
 	if m.ReleasedUs != 0 {
@@ -1823,6 +1861,26 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsMoves = bool(v != 0)
 		case 42:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cutover", wireType)
@@ -2786,6 +2844,26 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MovedBefore = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsMoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsMoves = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)

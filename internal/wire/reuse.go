@@ -181,6 +181,8 @@ func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 			m.Enters = f.value != 0
 		case 61:
 			m.Amounts = f.bytes
+		case 62:
+			m.Remains = f.value != 0
 		case 260:
 			m.MarkStands = f.value != 0
 		default:

@@ -26,3 +26,14 @@ without any one of its eight rules. Scans of indexes read the table, where nothi
 **Tests.** The checker judges whole walks of queries, and seed 6 catches the planted bug `walk-ignores-crossings`. The simulation does not
 scan indexes. `TestPagesNeitherSkipNorRepeatARowThatStoodStill` and `TestARowThatMovedFarDownDoesNotEndThePage` move rows across
 their cursors on purpose, so they now ask for `inexact`.
+
+## The rise to data format 6
+
+At first each leader went by its own copy of the catalog, and marked the moves that were to be recorded. Nodes hear of the rise at different times, and tests showed five ways to a wrong answer:
+a move that an index leader had taken in before it heard, a local move that had been proposed before, a successor that had yet to hear, such a bucket of a spread value, and such a source followed by a rebuild.
+
+Now a shard logs once that it records moves, and `Apply` finds them by itself. No exact page comes before that entry, and every later leader goes by it. That deleted three fields and the code that patched commands on their way.
+A source keeps in memory which orders have had moves at format 5, and logs those with the entry. So one case is left: a source that hears late moves a row, the replica that then leads it has just restarted,
+and the index is rebuilt, all within one walk. To close that, every upgraded table's walks would have to end at each rebuild. A walk whose first page came from a shard that had yet to hear is one of format 5.
+
+A put from format 5 does not say whether its record has entered the value, and a spread total counted 218 of 200 orders. Puts now say that either way, and one that says neither has the total tried again.

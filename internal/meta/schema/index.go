@@ -247,11 +247,11 @@ func (x *Index) Digest(fields []byte, version api.LSN) uint64 {
 	return Hash(fields)
 }
 
-// findNested fills in the values that decide whether and where a record has an entry.
+// findNested fills in the values that decide whether and where a record has an entry, and what that adds to kept totals.
 func (x *Index) findNested(doc record.Doc, values []record.Value) (err error) {
 	for at, path := range x.names {
 		decides := slices.Contains(x.indexed, at) || slices.ContainsFunc(x.where, func(term whereTerm) bool { return term.at == at })
-		if !decides || !isNested(path) {
+		if !isNested(path) || !decides && !slices.Contains(x.def.Totals.GetSum(), path) {
 			continue
 		}
 		values[at], err = valueAt(doc, path)

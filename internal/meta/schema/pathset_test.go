@@ -14,7 +14,7 @@ import (
 
 func projected(doc record.Doc, paths []string) record.Doc {
 	page := &api.QueryReply{Records: [][]byte{doc}}
-	(&Plan{project: paths}).Trim(page)
+	_ = (&Plan{project: paths}).Trim(page) // Only a sum can fail.
 	return page.Records[0]
 }
 

@@ -155,12 +155,14 @@ func (p *Plan) setPrefix(fields record.Doc) error {
 }
 
 // Trim leaves of a finished page what was asked for.
-func (p *Plan) Trim(page *api.QueryReply) {
+func (p *Plan) Trim(page *api.QueryReply) error {
 	switch {
 	case p.count:
 		var t Tally
 		for _, row := range page.Records {
-			p.Tally(&t, row, 1)
+			if err := p.Tally(&t, row, 1); err != nil {
+				return err
+			}
 		}
 		p.SetTally(page, t)
 		page.Records, page.Versions = nil, nil
@@ -170,6 +172,7 @@ func (p *Plan) Trim(page *api.QueryReply) {
 			page.Records[i] = paths.project(row)
 		}
 	}
+	return nil
 }
 
 // withLists adds the list for each path that names an item of one. A projection keeps a list whole, so the path leads to the same value.

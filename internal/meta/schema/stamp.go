@@ -113,6 +113,18 @@ func (x *Index) OrderBit() uint64 {
 // Exact reports whether the page is part of a walk that must notice the rows which cross its cursors.
 func (p *Plan) Exact() bool { return p.exact && !version.Lacks(p.Format, version.Format6) }
 
+// SetFormat takes the data format as a shard's node knows it. If the shard records moves, an earlier leader has known of format 6.
+func (p *Plan) SetFormat(format uint32, recordsMoves bool) {
+	if p.Format = format; recordsMoves {
+		p.Format = max(format, version.Format6)
+	}
+}
+
+// MovesUnrecorded refuses a page of an exact walk at a shard that has stood still since the rise to data format 6.
+func MovesUnrecorded(id api.ShardID) *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "shard %d has yet to go over to data format 6; try again", id)
+}
+
 // Resumes reports whether the query has a cursor. One that has only `after` begins a new walk.
 func (p *Plan) Resumes() bool { return p.resumes }
 

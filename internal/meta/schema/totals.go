@@ -55,25 +55,28 @@ func (t *Tally) Sums(fields int) (sums []string) {
 	return sums
 }
 
-// tally adds a row so many times. Whatever is not one number counts as 0.
-func (x *Index) tally(t *Tally, paths []string, row record.Doc, times int64) {
+// tally adds a row so many times. Whatever is not one number counts as 0, and two values at one path are an error too.
+func (x *Index) tally(t *Tally, paths []string, row record.Doc, times int64) (ambiguous error) {
 	t.Count += times
 	for i, path := range paths {
-		n := x.amount(row, path).Decimal()
+		v, err := x.amount(row, path)
+		n := v.Decimal()
 		t.sum(i).AddNumber(&n, times)
+		ambiguous = cmp.Or(ambiguous, err)
 	}
+	return ambiguous
 }
 
-func (x *Index) amount(row record.Doc, path string) (v record.Value) {
+func (x *Index) amount(row record.Doc, path string) (v record.Value, err error) {
 	if isNested(path) && !x.def.PlainNames {
-		v, _ = valueAt(row, path)
+		v, err = valueAt(row, path)
 	} else {
 		v, _ = row.Get(path)
 	}
 	if v.Kind() != record.KindNumber {
-		return zero
+		return zero, err
 	}
-	return v
+	return v, nil
 }
 
 var zero, noEntry = record.Int(0), record.Null()
@@ -85,7 +88,8 @@ func (x *Index) Amounts(fields record.Doc) record.Value {
 	}
 	amounts := make([]record.Value, 0, maxSummedFields)
 	for _, path := range x.def.Totals.Sum {
-		amounts = append(amounts, x.amount(fields, path))
+		v, _ := x.amount(fields, path) // A record with two values there has no entry.
+		amounts = append(amounts, v)
 	}
 	return record.List(amounts...)
 }
@@ -112,11 +116,13 @@ func (x *Index) KeptSums() int { return len(x.def.Totals.GetSum()) }
 
 // Tally adds an entry's fields to a kept tally. With -1 times it takes them out.
 func (x *Index) Tally(t *Tally, fields record.Doc, times int64) {
-	x.tally(t, x.def.Totals.GetSum(), fields, times)
+	_ = x.tally(t, x.def.Totals.GetSum(), fields, times) // A record with two values at such a path has no entry.
 }
 
 // Tally adds a row to a tally of the query's sums. With -1 times it takes it out.
-func (p *Plan) Tally(t *Tally, row record.Doc, times int64) { p.index.tally(t, p.Sum, row, times) }
+func (p *Plan) Tally(t *Tally, row record.Doc, times int64) error {
+	return p.index.tally(t, p.Sum, row, times)
+}
 
 // Kept reports whether the index's kept tally of the value has all that the query asks for.
 func (p *Plan) Kept() bool {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -181,7 +182,8 @@ func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest) co
 			Table: req.Table, Match: req.Match, Filter: req.Filter, Tokens: req.Tokens,
 			Project: p.CensusPaths(), Limit: schema.MaxLimit, Cursor: string(cursor),
 		})
-		return rowsOfAll(p, p.RowsOf, page.GetRecords()), []byte(page.GetCursor()), err
+		rows, ambiguous := rowsOfAll(p, p.RowsOf, page.GetRecords())
+		return rows, []byte(page.GetCursor()), cmp.Or(err, ambiguous)
 	}
 }
 
@@ -197,17 +199,18 @@ func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint6
 		s.charged = charged
 		page, err := s.read(ctx)
 		charged = s.charged
-		return rowsOfAll(p, rowsOf, page.GetRecords()), page.GetCursor(), err
+		rows, ambiguous := rowsOfAll(p, rowsOf, page.GetRecords())
+		return rows, page.GetCursor(), cmp.Or(err, ambiguous)
 	}
 }
 
-func rowsOfAll(p *schema.Plan, rowsOf func(record.Doc) uint64, records [][]byte) (rows schema.Tally) {
+func rowsOfAll(p *schema.Plan, rowsOf func(record.Doc) uint64, records [][]byte) (rows schema.Tally, err error) {
 	for _, doc := range records {
 		if n := rowsOf(doc); n > 0 {
-			p.Tally(&rows, doc, int64(n))
+			err = cmp.Or(err, p.Tally(&rows, doc, int64(n)))
 		}
 	}
-	return rows
+	return rows, err
 }
 
 // census counts the rest of an index, or of a segment. No one shard could, since a record may move from one value to another.

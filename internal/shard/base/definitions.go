@@ -22,6 +22,7 @@ type definer struct {
 // followCatalog logs a newer definition of the table, which orders it with the writes.
 func (d *definer) followCatalog() {
 	l := d.leader
+	l.beginRecordingMoves()
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
 	l.sealing = l.sealed || l.disowned(view)
@@ -38,7 +39,11 @@ func (d *definer) followCatalog() {
 	// A build that has failed lists the records that it failed on, and no shard needs those in its log.
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
 	table.Definitions = nil // Only backups need these.
-	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table), DroppedOrders: l.droppedOrders(table)}, func(any) {
+	command := &wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}
+	if l.hasFormat6() {
+		command.RecordsMoves, command.MovedOrders = true, l.droppedOrders(table)|l.unrecordedOrders
+	}
+	l.propose(command, func(any) {
 		d.proposed, l.definedAt = false, l.state.Lsn
 		if l.sealed && !wasSealed {
 			l.sealing = true

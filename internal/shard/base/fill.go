@@ -94,7 +94,7 @@ func (m *machine) inheritIfFinal() {
 			oldest = f.Table
 		}
 		s.TrailLeftBehindMs = max(s.TrailLeftBehindMs, f.TrailUntilMs)
-		s.InheritedOrders |= f.MovedOrders
+		s.InheritedOrders, s.RecordsMoves = s.InheritedOrders|f.MovedOrders, s.RecordsMoves || f.RecordsMoves
 	}
 	s.MovedOrders = s.InheritedOrders
 	m.endCopies()

@@ -59,8 +59,8 @@ type leader struct {
 	sealing bool
 	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
 	filled func() []api.ReplicaID
-	// These say that a command is on its way through the log: a new crash vector, or the aging of results.
-	resuming, aging bool
+	// These say that a command is on its way through the log: a new crash vector, the aging of results, or the start of the record of moves.
+	resuming, aging, beginningMoves bool
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early []*shard.Request
 
@@ -245,9 +245,6 @@ func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	}
 	if capture := c.Commit.GetCapture(); capture != nil {
 		capture.Timeline = l.newTimeline()
-	}
-	if (c.Commit != nil || c.Txn != nil) && l.hasFormat6() {
-		recordEarlierMoves(c)
 	}
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)

@@ -44,9 +44,6 @@ func (l *leader) addLocalRows(c *wire.Commit, old []byte) *api.Error {
 		if after != nil {
 			c.LocalPuts = append(c.LocalPuts, after)
 		}
-		if before != nil && after != nil && l.hasFormat6() {
-			c.LocalMoves = append(c.LocalMoves, localMove(before, after))
-		}
 	}
 	return nil
 }

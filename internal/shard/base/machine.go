@@ -91,6 +91,9 @@ type machine struct {
 	lastMutation [mutationHints]api.LSN
 	openedAt     api.LSN
 
+	// unrecordedOrders has those in which rows have moved before the state recorded that. Not replicated.
+	unrecordedOrders uint64
+
 	// tail is nil unless somebody follows the change feed here.
 	tail *captured.Tail
 	// followed is nil unless an export reads the shard here.
@@ -186,11 +189,13 @@ func (m *machine) Apply(data []byte) any {
 func (m *machine) applyOther(data []byte) any {
 	c := &wire.BaseCommand{}
 	wire.MustDecode(c, data)
+	if c.RecordsMoves {
+		m.state.RecordsMoves, m.state.MovedOrders = true, m.state.MovedOrders|c.MovedOrders
+	}
 	switch {
 	case c.Txn != nil:
 		return m.applyTxn(c.Txn)
 	case c.Define != nil:
-		m.state.MovedOrders |= c.DroppedOrders
 		m.define(c.Define.CloneVT())
 		if v := c.Resumption; v != nil {
 			m.beginEra(v.Era, v.Timeline, v.Skipped)
@@ -224,7 +229,7 @@ func (m *machine) applyOther(data []byte) any {
 		m.advance(c.Advance)
 	case c.Load != nil:
 		return m.loadRecords(c.Load)
-	default:
+	case !c.RecordsMoves:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
 	return nil

@@ -2,6 +2,7 @@ package base
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
@@ -22,63 +23,57 @@ func (m *machine) moves() moves.Log {
 // localValue names a partition of one local index. The keys of its entries begin with that, after localPrefix.
 func localValue(at int, partition []byte) []byte { return append([]byte{byte(at)}, partition...) }
 
-// recordMoves follows the rows of a commit.
+// recordMoves follows the rows of a commit. Both of its lists are results of localRow.
 func (m *machine) recordMoves(c *wire.Commit) {
-	for _, move := range c.LocalMoves {
+	for _, from := range c.LocalDeletes {
+		i := slices.IndexFunc(c.LocalPuts, func(to []byte) bool { return to[1] == from[1] })
+		if i < 0 {
+			continue
+		}
+		at, move := int(from[1]), &wire.Move{From: from[2:], To: c.LocalPuts[i][2:], Version: m.state.Lsn}
+		if m.noteMoveIn(m.locals[at]); !m.state.RecordsMoves {
+			continue
+		}
 		if m.state.Moves == nil {
 			m.state.Moves = &wire.MoveLog{}
 		}
-		x := m.locals[move.Local]
+		m.moves().Add(localValue(at, m.locals[at].ValueOf(move.From)), move, m.hasLocalRows)
+	}
+}
+
+// noteMoveIn must leave the state of data format 5 as it is. But an index shard may have heard of format 6 before this one,
+// and have begun an exact walk. So the order is kept in memory for the command that begins the record.
+func (m *machine) noteMoveIn(x *schema.Index) {
+	if m.state.RecordsMoves {
 		m.state.MovedOrders |= x.OrderBit()
-		value := localValue(int(move.Local), x.ValueOf(move.From))
-		m.moves().Add(value, &wire.Move{From: move.From, To: move.To, Version: m.state.Lsn}, m.hasLocalRows)
+	} else {
+		m.unrecordedOrders |= x.OrderBit()
 	}
 }
 
-// recordEarlierMoves is for a command of data format 6, whose write may have been worked out or prepared at format 5.
-// An exact walk may have begun since then.
-func recordEarlierMoves(c *wire.BaseCommand) {
-	switch {
-	case c.Commit != nil:
-		recordMovesOf(c.Commit)
-	case c.Txn.GetCommit() != nil:
-		recordMovesOfBranch(c.Txn.Commit)
-	case c.Txn.GetResolve() != nil:
-		c.Txn.RecordsMoves = true
-	}
-}
+// beginMovesPause is how often a query looks whether the record has begun.
+const beginMovesPause = 5 * time.Millisecond
 
-func recordMovesOfBranch(b *wire.TxnBranch) {
-	recordMovesOf(b.Change)
-	for _, part := range b.Parts {
-		recordMovesOf(part)
-	}
-}
-
-func recordMovesOf(c *wire.Commit) {
-	for _, e := range c.Mutations {
-		e.Recorded, e.Reorders = e.Recorded || e.Reorders, false
-	}
-	if len(c.LocalMoves) > 0 {
+// beginRecordingMoves has a shard of data format 5 record the moves of all commits after a command. That it is logged
+// covers the writes that were worked out before, and a later leader that has yet to hear of format 6.
+// A second command adds the orders of the commits that were on their way before the first.
+func (l *leader) beginRecordingMoves() {
+	lacks := !l.state.RecordsMoves || l.unrecordedOrders&^l.state.MovedOrders != 0
+	if !lacks || l.table == nil || l.beginningMoves || !l.hasFormat6() {
 		return
 	}
-	for _, from := range c.LocalDeletes {
-		if i := slices.IndexFunc(c.LocalPuts, func(to []byte) bool { return to[1] == from[1] }); i >= 0 {
-			c.LocalMoves = append(c.LocalMoves, localMove(from, c.LocalPuts[i]))
-		}
-	}
-}
-
-// localMove takes two results of localRow.
-func localMove(from, to []byte) *wire.Move {
-	return &wire.Move{Local: uint32(from[1]), From: from[2:], To: to[2:]}
+	l.beginningMoves = true
+	l.propose(&wire.BaseCommand{RecordsMoves: true, MovedOrders: l.unrecordedOrders}, func(any) {
+		l.beginningMoves = false
+		l.beginRecordingMoves()
+	})
 }
 
 // noteMoveAt follows a move that an index shard is to record.
 func (m *machine) noteMoveAt(indexShard api.ShardID) {
 	for _, b := range m.builds {
-		if bit := b.schema.OrderBit(); bit&^m.state.MovedOrders != 0 && topology.Has(b.Ranges, indexShard) {
-			m.state.MovedOrders |= bit
+		if b.schema.OrderBit()&^m.state.MovedOrders != 0 && topology.Has(b.Ranges, indexShard) {
+			m.noteMoveIn(b.schema)
 		}
 	}
 }
@@ -99,7 +94,7 @@ func (l *leader) droppedOrders(table *api.Table) (orders uint64) {
 		succeeds := func(x *api.Index) bool {
 			return schema.NewIndex(table, x.Definition).RowsIdentity() == b.schema.RowsIdentity()
 		}
-		if l.hasFormat6() && topology.Build(table, b.Build) == nil && !slices.ContainsFunc(table.Indexes, succeeds) {
+		if topology.Build(table, b.Build) == nil && !slices.ContainsFunc(table.Indexes, succeeds) {
 			orders |= b.schema.OrderBit()
 		}
 	}

@@ -77,8 +77,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		if next := entryUnder(after, valueOf(e)).Key; !bytes.Equal(e.Key, next) {
 			leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, e, b.widthOf(old, valueOf(e)))
 			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.hasFormat5()
-			leave.Recorded = next != nil && l.hasFormat6()
-			leave.Reorders = next != nil && l.hasFormat5() && !leave.Recorded
+			leave.Reorders = next != nil && l.hasFormat5()
 			leave.Amounts = b.amountsOf(e)
 			c.Mutations = append(c.Mutations, leave)
 			l.needMark(w, b, leave)
@@ -126,7 +125,9 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 	if b.Definition.Unique && len(put.Fields) > 0 {
 		put.Fields, put.Carries = nil, true
 	}
-	put.Enters = before.Key == nil && !b.Definition.Unique && l.hasFormat6()
+	if !b.Definition.Unique && l.hasFormat6() {
+		put.Enters, put.Remains = before.Key == nil, before.Key != nil
+	}
 	if put.Amounts = b.amountsOf(schema.Entry{}); stays {
 		put.Amounts = b.amountsOf(before)
 	}

@@ -96,6 +96,10 @@ func (r *reads) query(req *shard.Request) {
 		req.Fail(shard.AsError(err))
 		return
 	}
+	if p.Exact() && !r.state.RecordsMoves {
+		req.Fail(schema.MovesUnrecorded(r.id))
+		return
+	}
 	stamp, followsOn := r.stampOf(o, p)
 	if !followsOn {
 		req.Fail(schema.CursorCrossed(req.GetQuery().Index, len(req.GetQuery().Tokens) > 0))
@@ -162,7 +166,8 @@ func (pg *page) addAll(p *schema.Plan, rows []schema.Entry, stored *wire.Stored)
 }
 
 func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
-	pg.QueryReply, p.Format = &api.QueryReply{LagMs: new(uint32)}, r.term.View().Format
+	pg.QueryReply = &api.QueryReply{LagMs: new(uint32)}
+	p.SetFormat(r.term.View().Format, r.state.RecordsMoves)
 	var last []byte
 	var examined, examinedBytes, hidden int
 	r.visit(o, p, func(key []byte, stored *wire.Stored) bool {
@@ -207,8 +212,7 @@ func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
 		pg.add(p, key, e.Fields, stored)
 		return true
 	})
-	p.Trim(pg.QueryReply)
-	return pg, err
+	return pg, cmp.Or(err, p.Trim(pg.QueryReply))
 }
 
 // visit lends each key of a plan's range in turn, with its record.

@@ -132,7 +132,9 @@ func (p *parent) answerPull(req *shard.Request) {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
 				to.Final.CapturedApart = l.hasFormat5()
-				to.Final.MovedOrders = l.state.MovedOrders
+				if to.Final.RecordsMoves = l.state.RecordsMoves || l.hasFormat6(); to.Final.RecordsMoves {
+					to.Final.MovedOrders = l.state.MovedOrders | l.unrecordedOrders
+				}
 				to.Final.TrailUntilMs = max(l.state.TrailLeftBehindMs, trail.Rows(trailPrefix).LastMs(l.space))
 			}
 			if req.Reserve(l.term.Rand(), min(pullCopies*e.pulled.SizeVT(), maxCharge)) {

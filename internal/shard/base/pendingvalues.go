@@ -131,5 +131,5 @@ func (m *machine) leavesRecordsInSight(table *api.Table, q *wire.ListPending) bo
 // isUpkeep reports whether a command changes no record, and nothing that a request is judged by.
 func isUpkeep(c *wire.BaseCommand) bool {
 	return c.Scanned != nil || c.Trim != 0 || c.Revealed != 0 || c.Age || len(c.Purge) > 0 || c.Advance != nil ||
-		c.Lapses != nil
+		c.Lapses != nil || c.RecordsMoves && c.Define == nil
 }

@@ -57,6 +57,11 @@ func (l *leader) answerRead(req *shard.Request) {
 		req.Fail(l.gone())
 		return
 	}
+	if req.GetQuery() != nil && !l.state.RecordsMoves && l.hasFormat6() {
+		l.beginRecordingMoves()
+		l.term.After(beginMovesPause, func() { l.answerRead(req) })
+		return
+	}
 	l.reads.answer(req)
 }
 

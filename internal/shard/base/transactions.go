@@ -45,9 +45,6 @@ func (m *machine) applyTxn(c *wire.TxnCommand) any {
 		if !c.Resolve.Commit {
 			b = &wire.TxnBranch{Change: &wire.Commit{Attempt: b.Change.Attempt, Mutations: releasesOf(b.Change.Mutations)}}
 		}
-		if c.RecordsMoves {
-			recordMovesOfBranch(b)
-		}
 		b.TimeUs = c.Resolve.TimeUs
 		return m.applyBranch(b, c.Resolve.Id, c.Timeline)
 	}

@@ -38,6 +38,8 @@ type scenario struct {
 	scanned   int // bytes that index shards have scanned
 	// moreStarts gives the table further shards, at the end of the hashes.
 	moreStarts []uint64
+	// format, unless 0, is the data format at the start.
+	format uint32
 	// Shards that start from now on get these.
 	baseOptions  base.Options
 	indexOptions index.Options
@@ -69,6 +71,9 @@ func begin(t *testing.T, options ...func(*scenario)) *scenario {
 		}
 		return index.Open(id, counted{space, &s.scanned}, state, s.indexOptions)
 	})
+	if s.format != 0 {
+		s.SetFormat(s.format)
+	}
 	starts := []uint64{s.hash("ann"), s.hash("bob"), s.hash("cat")}
 	slices.Sort(starts)
 	s.table.Ranges = s.ranges(append([]uint64{0, starts[1], starts[2]}, s.moreStarts...)...)

@@ -219,3 +219,42 @@ func TestTotalsAreRightWhicheverOfAChunkAndAChangeComesFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestATotalHasAnOrderOnceThatASourceAtFormat5ReturnsIntoAnotherBucket(t *testing.T) {
+	eitherWay(t, fourShards, func(s *scenario, orders build) {
+		s.openAllWorth(200, "2")
+		orders.spread(4).succeeds()
+		s.Run(time.Second)
+		for _, id := range words("ann bob cat") {
+			s.keepAtFormat5(s.home(id))
+		}
+		counting := s.Hold(sent(func(r *wire.Request) bool { return r.GetBucket().GetWatch() != 0 }))
+		total := orders.total()
+		counting.Await()
+		s.Run(50 * time.Millisecond)
+		for i := range 20 {
+			s.closeOrder(fmt.Sprint(i)).succeeds()
+			s.openWorth(fmt.Sprint(i), "2").succeeds()
+		}
+		s.Run(100 * time.Millisecond)
+		counting.Release()
+		if total.code() != api.Error_UNAVAILABLE {
+			total.totals(200, "400")
+		}
+		orders.total().totals(200, "400")
+	})
+}
+
+func TestASumRefusesARecordWithTwoValuesAtItsPath(t *testing.T) {
+	const both = `"merchant":1,"open":true,"at":1,"n.x":1,"n":{"x":2}`
+	s, kept, read := begin(t), openOrders(), openOrders()
+	kept.Totals, read.Include = &api.Totals{Sum: []string{"n.x"}}, []string{"n.x"}
+	orders := s.ready(read)
+	tokens := []string{s.put("ann", both).token()}
+	for _, total := range []bool{true, false} {
+		orders.query(&api.QueryRequest{Count: true, Total: total, Sum: []string{"n.x"}, Tokens: tokens}).gets(api.Error_INVALID)
+	}
+	s.delete("ann").succeeds()
+	s.ready(kept)
+	s.put("ann", both).gets(api.Error_INVALID)
+}

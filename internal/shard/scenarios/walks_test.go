@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // walkAmid walks over twelve orders, two to a page, and has a session write between the pages. The value may be spread,
@@ -285,4 +286,93 @@ func TestRowsThatNeverMoveLeaveNoRecordAndNoStamp(t *testing.T) {
 		orders.list(s.put("other", `"merchant":2,"open":true,"at":%d`, at).token()).succeeds()
 	}
 	s.expect(orders.beginWalk().Cursor == plain && len(plain) <= 20, "the cursor %s has a stamp, or another value's move gives it one", plain)
+}
+
+// beginAtFormat5 makes a scenario whose cluster has yet to rise to data format 6.
+func beginAtFormat5(t *testing.T, options ...func(*scenario)) *scenario {
+	return begin(t, append(options, func(s *scenario) { s.format = version.Format5 })...)
+}
+
+func TestAMoveThatAnIndexShardTookInAtFormat5EndsAWalkAt6(t *testing.T) {
+	s := beginAtFormat5(t)
+	orders := s.ready(openOrders())
+	orders.beginWalk()
+	s.Run(time.Second)
+	held := s.Hold(commits(orders.shard()))
+	moved := s.open("ann", 40).token()
+	s.Run(moment)
+	s.SetFormat(version.Format6)
+	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{moved}})
+	s.Run(tick)
+	if first.reply == nil { // It waits for the log.
+		held.Release()
+	}
+	rest := &api.QueryRequest{Cursor: first.shows("bob").reply.GetQuery().Cursor}
+	s.holdFeeds()
+	orders.shard().Crash()
+	held.Steal()
+	orders.shard().Elect()
+	orders.query(rest).shows("cat", "ann")
+}
+
+func TestALeaderThatHasYetToHearOfFormat6KeepsItsPredecessorsWalksExact(t *testing.T) {
+	s := beginAtFormat5(t)
+	orders := s.ready(openOrders())
+	s.SetFormat(version.Format6)
+	rest := orders.beginWalk()
+	s.keepAtFormat5(s.home("cat"))
+	s.keepAtFormat5(orders.shard())
+	orders.shard().FailOver()
+	orders.list(s.open("cat", 5).token()).succeeds()
+	orders.query(rest).gets(api.Error_CURSOR_EXPIRED)
+}
+
+func TestABucketThatHasYetToHearOfFormat6HasNoPartInAnExactPage(t *testing.T) {
+	s := beginAtFormat5(t)
+	orders := s.ready(fourShards())
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	late := orders.bucket(doc(`"merchant":1`), 2)
+	s.keepAtFormat5(late)
+	s.SetFormat(version.Format6)
+	page := orders.list().waits(time.Second)
+	late.View = nil
+	page.succeeds()
+}
+
+func TestALocalMoveThatWasProposedAtFormat5EndsAWalkAt6(t *testing.T) {
+	s := beginAtFormat5(t, func(s *scenario) {
+		withLocalIndex(s)
+		s.table.Key = []string{"id", "line"}
+	})
+	line := func(line, n int) *call { return s.put("cat", `"line":%d,"n":%d`, line, n) }
+	page := func(q *api.QueryRequest) *call {
+		q.Index, q.Match = "by_n", keyOf("cat")
+		return s.submit(s.home("cat"), &wire.Request{Op: &wire.Request_Query{Query: q}})
+	}
+	line(1, 10).succeeds()
+	line(2, 20).succeeds()
+	held := s.Hold(commits(s.home("cat")))
+	move := line(2, 5)
+	held.Await()
+	s.SetFormat(version.Format6)
+	first := page(&api.QueryRequest{Limit: 1})
+	s.Run(tick)
+	held.Release()
+	move.succeeds()
+	got := first.succeeds().reply.GetQuery()
+	if rest := page(&api.QueryRequest{Cursor: got.Cursor}); rest.code() != api.Error_CURSOR_EXPIRED {
+		s.expect(len(got.Records)+len(rest.ids()) == 2, "the walk has missed a line")
+	}
+}
+
+func TestAMoveAtASourceThatHeardLateOfFormat6EndsAWalkAtARebuild(t *testing.T) {
+	s := beginAtFormat5(t)
+	orders := s.ready(openOrders())
+	s.keepAtFormat5(s.home("cat"))
+	s.SetFormat(version.Format6)
+	rest := orders.beginWalk()
+	s.open("cat", 5).succeeds()
+	s.home("cat").View = nil
+	orders.rebuild().finish().query(rest).gets(api.Error_CURSOR_EXPIRED)
 }

@@ -8,6 +8,7 @@
 package shardtest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -115,7 +116,7 @@ func (s *Stage) Publish(table *api.Table) {
 	for _, x := range table.Indexes {
 		list(api.Shard_INDEX, x.Build, x.Ranges)
 	}
-	s.view = s.view.Apply(delta)
+	s.apply(delta)
 	for _, listed := range delta.Shards {
 		if s.shards[listed.Id] == nil {
 			s.shards[listed.Id] = &Shard{ID: listed.Id, stage: s, kind: listed.Kind}
@@ -128,14 +129,24 @@ func (s *Stage) Publish(table *api.Table) {
 func (s *Stage) BeginCatalogEra() {
 	era := &api.Era{Id: s.rand.Uint64() | 1, After: s.view.Version, First: s.view.Version + 1}
 	catalog := &api.Shard{Id: api.CatalogShard, Kind: api.Shard_CATALOG, Eras: []*api.Era{era}}
-	s.view = s.view.Apply(&api.Delta{Cluster: 1, Since: era.After, Version: era.First, Shards: []*api.Shard{catalog}})
+	s.apply(&api.Delta{Cluster: 1, Since: era.After, Version: era.First, Shards: []*api.Shard{catalog}})
 }
 
 // Change makes a new version of the catalog, with one shard changed.
 func (s *Stage) Change(id api.ShardID, change func(*api.Shard)) {
 	listed := s.view.Shard(id).CloneVT()
 	change(listed)
-	s.view = s.view.Apply(&api.Delta{Cluster: 1, Since: s.view.Version, Version: s.view.Version + 1, Shards: []*api.Shard{listed}})
+	s.apply(&api.Delta{Cluster: 1, Since: s.view.Version, Version: s.view.Version + 1, Shards: []*api.Shard{listed}})
+}
+
+// SetFormat makes a new version of the catalog, with a data format. Until then the stage has the newest.
+func (s *Stage) SetFormat(format uint32) {
+	s.apply(&api.Delta{Cluster: 1, Since: s.view.Version, Version: s.view.Version + 1, Format: format})
+}
+
+func (s *Stage) apply(delta *api.Delta) {
+	delta.Format = cmp.Or(delta.Format, s.view.Format)
+	s.view = s.view.Apply(delta)
 }
 
 // View returns the catalog as last published.

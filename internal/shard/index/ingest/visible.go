@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -83,16 +82,6 @@ func (in *Ingester) UnloggedMoves(value []byte) (moves []*wire.Move) {
 		}
 	}
 	return moves
-}
-
-// recordEarlierMoves takes mutations that have just arrived. Their source may have been at data format 5, and this shard is
-// already giving out the cursors of exact walks.
-func (in *Ingester) recordEarlierMoves(fresh []*wire.Mutation) {
-	for _, change := range fresh {
-		if change.Reorders && !version.Lacks(in.term.View().Format, version.Format6) {
-			change.Recorded = true
-		}
-	}
 }
 
 // Prefetch returns the engine's reads for a query's first page, or nil.

@@ -84,17 +84,27 @@ func (s *Server) dropLateWatches() {
 func (ws *watches) note(mutations []*wire.Mutation) {
 	for _, w := range ws.byID {
 		ws.entrants -= len(w.entrants)
+		lost := false
 		for _, change := range mutations {
 			if change.ChangesEntry() && bytes.HasPrefix(change.Key, w.plan.Value) {
 				w.note(change)
+				lost = lost || mayEnter(change)
 			}
 		}
-		ws.entrants += len(w.entrants)
+		if ws.entrants += len(w.entrants); lost {
+			ws.close(w)
+		}
 	}
 	if ws.entrants > maxEntrants {
 		clear(ws.byID)
 		ws.entrants = 0
 	}
+}
+
+// mayEnter is true of a put that does not say whether its record has entered the value, as one from data format 5.
+// The total is then tried again.
+func mayEnter(change *wire.Mutation) bool {
+	return change.Op == wire.Mutation_PUT && !change.Enters && !change.Remains
 }
 
 // note relies on a row that moves having its old entry deleted before its new one is put.
@@ -103,7 +113,7 @@ func (w *watch) note(change *wire.Mutation) {
 	if _, entered := w.entrants[string(key)]; entered || change.Enters {
 		var entry schema.Tally
 		if change.Op == wire.Mutation_PUT {
-			w.plan.Tally(&entry, change.Fields, -1)
+			_ = w.plan.Tally(&entry, change.Fields, -1) // This is used only with kept sums, which no entry has two values for.
 		}
 		w.entrants[string(key)] = entry
 	}

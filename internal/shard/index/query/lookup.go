@@ -210,6 +210,9 @@ func (s *Server) replyWithOwner(req *shard.Request, p plan, doc []byte, version 
 		a.record[0], a.version[0] = doc, version
 		a.Records, a.Versions = a.record[:], a.version[:]
 	}
-	p.Trim(&a.QueryReply)
+	if err := p.Trim(&a.QueryReply); err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	}
 	req.Reply(&a.reply)
 }

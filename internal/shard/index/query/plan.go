@@ -40,7 +40,7 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 }
 
 func withTokens(s *state.State, catalog *topology.View, checked *schema.Plan, tokens []string) (plan, *api.Error) {
-	checked.Format = catalog.Format
+	checked.SetFormat(catalog.Format, s.RecordsMoves())
 	demand, err := token.DemandOf(tokens, catalog, s.Table)
 	if err != nil {
 		return plan{}, shard.AsError(err)

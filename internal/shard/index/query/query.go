@@ -152,6 +152,10 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 		s.refuseLaterTable(req)
 	case req.GetQuery() != nil && s.relayable(p):
 		s.relay(req, q, p)
+	case (p.Exact() || req.GetBucket().GetExact()) && !s.state.RecordsMoves():
+		if !req.Answered() {
+			s.env.After(catalogPause, func() { s.Serve(req, q) }) // The leader logs that as soon as it has heard of data format 6.
+		}
 	case req.GetBucket() != nil:
 		s.serveBucket(req, p)
 	case s.state.Index.Definition.Normalized && req.From.Shard == 0 && !s.state.IsFirstBucket(p.Value):
@@ -293,7 +297,11 @@ func (s *Server) answerPage(req *shard.Request, p plan, whole page) {
 		req.Fail(refusal)
 		return
 	}
-	answer := s.answerOf(whole, p.Plan)
+	answer, err := s.answerOf(whole, p.Plan)
+	if err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	}
 	answer.Relays = s.hotspots.Relays(p.Value)
 	s.recycle(whole)
 	reply := &answer.reply

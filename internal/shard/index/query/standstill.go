@@ -31,7 +31,7 @@ func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options 
 		source, _ := s.SourceOfCommand(&c)
 		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.ShardEra) bool { return e.After >= s.Checkpoint(source) })
 		switch {
-		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.LoggedVector) == 0:
+		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.LoggedVector) == 0 && !c.RecordsMoves:
 			return nil
 		case c.Intent != nil:
 			values[string(c.Intent.Key[:c.Intent.RecordAt])] = true

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -70,7 +71,10 @@ func (sc *scan) countOn() {
 		sc.noteDigests()
 	}
 	for _, row := range sc.found {
-		sc.plan.Tally(&t.tally, row.Fields, 1)
+		if err := sc.plan.Tally(&t.tally, row.Fields, 1); err != nil {
+			sc.req.Fail(shard.AsError(err))
+			return
+		}
 	}
 	sc.found = sc.found[:0]
 	switch {
@@ -101,16 +105,23 @@ func (s *Server) NoteVisible(mutations []*wire.Mutation) {
 		return
 	}
 	s.dropEndedTotals()
+	var lost []*shard.Request
 	for _, sc := range s.totals {
 		for _, change := range mutations {
 			switch e := (state.Entry{Key: change.Key, RecordAt: int(change.RecordAt)}); {
 			case change.Op == wire.Mutation_DELETE && state.Within(e.Key, sc.plan.Lo, sc.plan.Hi):
 				sc.noteRemoved(e)
-			case change.Enters && sc.plan.watch != nil && bytes.HasPrefix(e.Key, sc.plan.Value):
+			case sc.plan.watch == nil || !bytes.HasPrefix(e.Key, sc.plan.Value):
+			case change.Enters:
 				sc.meet(e)
+			case mayEnter(change):
+				lost = append(lost, sc.req)
 			}
 		}
 		sc.req.Reserve(s.env.Rand(), sc.metBytes+sizeOfCandidates(sc.total.removed))
+	}
+	for _, req := range lost {
+		req.Fail(s.watchLost())
 	}
 }
 

@@ -36,8 +36,12 @@ func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
 			for i, row := range pg.rows {
 				keys[i] = row.Key
 			}
-			rows := &s.answerOf(pg, p.Plan).QueryReply
-			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: p.AsScan(rows, keys, pg.end)}}
+			rows, err := s.answerOf(pg, p.Plan)
+			if err != nil {
+				req.Fail(shard.AsError(err))
+				return
+			}
+			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: p.AsScan(&rows.QueryReply, keys, pg.end)}}
 			s.recycle(pg)
 			s.entries.Confirm(req, reply)
 		})

@@ -79,6 +79,7 @@ func (m *Machine) Save() []byte {
 func (m *Machine) Apply(command []byte) any {
 	c := m.decoder.Decode(command)
 	source, isSource := m.SourceOfCommand(c)
+	m.saved.RecordsMoves = m.saved.RecordsMoves || c.RecordsMoves
 	switch {
 	case !isSource: // A cutover has overtaken a claim, or a chunk that was late anyway.
 		return Stale
@@ -105,7 +106,7 @@ func (m *Machine) Apply(command []byte) any {
 		m.saved.Suspicions -= c.Cleared
 	case c.Retired:
 		m.saved.Retired, m.saved.Redundant = true, c.Redundant
-	default:
+	case !c.RecordsMoves:
 		panic(fmt.Errorf("a command of index shard %d is %w", m.ID, wire.ErrUnknown))
 	}
 	return nil

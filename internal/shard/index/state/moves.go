@@ -16,6 +16,9 @@ func (s *State) Moves() moves.Log {
 	return moves.Log{Space: s.space, Prefix: movePrefix, State: s.saved.Moves}
 }
 
+// RecordsMoves is false until the shard has logged that the cluster is at data format 6. No exact page may come before that.
+func (s *State) RecordsMoves() bool { return s.saved.RecordsMoves }
+
 // MoveSeed is 0 unless rows may have moved before this build began.
 func (s *State) MoveSeed() uint64 {
 	if !s.saved.MovedBefore {
@@ -28,7 +31,7 @@ func (s *State) MoveSeed() uint64 {
 func MovesIn(mutations []*wire.Mutation) iter.Seq2[[]byte, *wire.Move] {
 	return func(yield func([]byte, *wire.Move) bool) {
 		for i, leave := range mutations {
-			if !leave.Recorded {
+			if !leave.Reorders {
 				continue
 			}
 			value, later := leave.Key[:leave.SortAt], mutations[i+1:]
@@ -44,6 +47,9 @@ func MovesIn(mutations []*wire.Mutation) iter.Seq2[[]byte, *wire.Move] {
 
 // recordMoves follows the mutations of a feed, of which those up to a checkpoint had been applied before.
 func (m *Machine) recordMoves(mutations []*wire.Mutation, checkpoint api.LSN) {
+	if !m.RecordsMoves() {
+		return
+	}
 	for value, move := range MovesIn(mutations) {
 		if move.Version <= checkpoint {
 			continue

@@ -14,7 +14,7 @@ type index struct {
 	table *table
 	// order holds the fields that order a value's rows, and shown those that a row has.
 	order, shown []string
-	// indexed holds the partition and sort fields, and dotted those of them, and of the where, that have a dot.
+	// indexed holds the partition and sort fields, and dotted those of them, of the where and of the kept sums, that have a dot.
 	indexed, dotted []string
 	pages, totals   []*history.Op
 	// The promises hold from ready to dropped.
@@ -39,7 +39,7 @@ func newIndex(def history.Index, t *table) *index {
 		x.shown, x.dotted = append(x.shown, name), append(x.dotted, name)
 	}
 	x.indexed = slices.Concat(def.Partition, def.Sort)
-	x.dotted = slices.DeleteFunc(append(x.dotted, x.indexed...), func(path string) bool { return !strings.Contains(path, ".") })
+	x.dotted = slices.DeleteFunc(slices.Concat(x.dotted, x.indexed, def.KeptSums), func(path string) bool { return !strings.Contains(path, ".") })
 	return x
 }
 

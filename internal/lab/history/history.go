@@ -57,6 +57,7 @@ type Index struct {
 	Sort            []string `json:"sort,omitempty"`
 	Where           Record   `json:"where,omitempty"`
 	Include         []string `json:"include,omitempty"`
+	KeptSums        []string `json:"kept_sums,omitempty"`
 	Unique          bool     `json:"unique,omitempty"`
 	CaseInsensitive bool     `json:"case_insensitive,omitempty"`
 	// Local says that it changes in its records' own commits, and so has no lag.

@@ -246,6 +246,7 @@ func Definition(table, name string, def *api.IndexDefinition) Index {
 	return Index{
 		Table: table, Name: name, Partition: def.Partition, Each: def.Each, Sort: def.Sort, Where: Decode(def.Where),
 		Include: slices.Concat(def.Include, def.Totals.GetSum()), Unique: def.Unique, CaseInsensitive: def.CaseInsensitive, Local: def.Local,
+		KeptSums: def.Totals.GetSum(),
 	}
 }
 

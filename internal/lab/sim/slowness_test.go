@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // oneShardOfUsers also returns a function that begins a sign-up, and counts those that have succeeded.
@@ -55,6 +57,20 @@ func buildBehindBy(t *testing.T, behind float64) {
 	}
 	if !w.wait(time.Minute, ready) {
 		t.Fatalf("behind by %v, an index of one row was not built in a minute", behind)
+	}
+	said := func() bool {
+		var status *api.StatusReply
+		ask := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
+		w.operator.askCatalog(ask, func(reply *wire.CatalogReply, _ *api.Error) { status = reply.GetStatus() })
+		w.await("the status", func() bool { return status != nil })
+		return strings.Contains(strings.Join(status.Notes, " "), "storage engine is behind")
+	}
+	if w.sleep(2 * time.Second); !said() {
+		t.Error("status does not say that the engine is behind")
+	}
+	setBehind(0)
+	if w.sleep(5 * time.Second); said() {
+		t.Error("status still says that the engine is behind")
 	}
 }
 

@@ -67,3 +67,18 @@ func (r *roll) standIns(view *topology.View, sick *api.Node) (count int) {
 	}
 	return count
 }
+
+// slownessNotes are no problems, since every shard serves and nothing needs an operator yet.
+func (c census) slownessNotes(view *topology.View) []string {
+	var sick, behind []string
+	for _, n := range view.Nodes() {
+		if c[n.Id].Sick {
+			sick = append(sick, n.Name)
+		}
+		if c[n.Id].EngineBehind {
+			behind = append(behind, n.Name)
+		}
+	}
+	all := note(nil, "Far slower than its peers, which lead its shards meanwhile: %s. Look at that machine's CPU, disk and network.", "node", sick)
+	return note(all, "Builds, imports, restores and resharding are slowed, because the storage engine is behind on %s. Write less, or use faster disks.", "node", behind)
+}

@@ -19,8 +19,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
-const placeHelp = "a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME"
-
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup --to PLACE",
@@ -35,18 +33,18 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 	}
 	var options backup.Options
 	flags := cmd.Flags()
-	to := flags.String("to", "", placeHelp)
+	openPlace := placeFlags(cmd, "to")
 	follow := flags.Bool("follow", false, "go on adding changes until Ctrl-C")
 	flags.DurationVar(&options.Every, "every", 5*time.Second, "with --follow, the pause between cuts")
 	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep,
 		"how long the cluster keeps changes for this backup, should it be slow or stop")
 	retain := flags.Duration("retain", 0, "prune the moments that are older than this, such as 168h (default: keep all)")
 	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many shards are read at a time")
-	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupReleaseCommand())
+	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupReleaseCommand(), backupNewKeyCommand())
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		place, err := store.Open(*to)
+		place, err := openPlace()
 		if err != nil {
-			return fmt.Errorf("--to: %w", err)
+			return err
 		}
 		switch {
 		case options.Keep < time.Second || options.Keep > 365*24*time.Hour:
@@ -157,12 +155,12 @@ func backupVerifyCommand() *cobra.Command {
 		Example: "  ledgerline backup verify --from /backups/monday",
 		Args:    argsFrom(0, 0),
 	}
-	from := cmd.Flags().String("from", "", placeHelp)
+	openPlace := placeFlags(cmd, "from")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		place, err := store.Open(*from)
+		place, err := openPlace()
 		if err != nil {
-			return fmt.Errorf("--from: %w", err)
+			return err
 		}
 		bar := progress.New(cmd.ErrOrStderr(), "Verifying", progress.Bytes)
 		m, err := backup.Verify(cmd.Context(), place, bar.Set)
@@ -185,16 +183,16 @@ The backup's last moment is always kept. The backup may be running meanwhile.`,
 		Args: argsFrom(0, 0),
 	}
 	flags := cmd.Flags()
-	from := flags.String("from", "", placeHelp)
+	openPlace := placeFlags(cmd, "from")
 	retain := flags.Duration("retain", 0, "keep the moments of so long before the backup's end")
 	before := flags.Time("before", time.Time{}, []string{time.RFC3339Nano}, "keep the moments from this one on")
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		place, err := store.Open(*from)
+		place, err := openPlace()
 		var pruned backup.Pruned
 		switch {
 		case err != nil:
-			return fmt.Errorf("--from: %w", err)
+			return err
 		case flags.Changed("retain") == flags.Changed("before"):
 			return errors.New("say what to keep, with either --retain or --before")
 		case *retain < 0:

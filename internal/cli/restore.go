@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/internal/backup"
-	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/cli/progress"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
@@ -26,7 +25,7 @@ exits once they serve. None serves before every file has been checked. Run again
 	}
 	var options backup.RestoreOptions
 	flags := cmd.Flags()
-	from := flags.String("from", "", placeHelp)
+	openPlace := placeFlags(cmd, "from")
 	flags.TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339Nano},
 		"the moment, such as 2027-01-05T14:30:00Z (default: the last that the backup has)")
 	flags.StringSliceVar(&options.Tables, "table", nil, "restore only these tables")
@@ -41,9 +40,9 @@ exits once they serve. None serves before every file has been checked. Run again
 		"restore --at a moment whose last writes the cluster may have lost before the backup read them")
 	flags.StringSliceVar(&options.WithoutIndexes, "without-index", nil, "do not build these indexes, each named as TABLE/INDEX")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		place, err := store.Open(*from)
+		place, err := openPlace()
 		if err != nil {
-			return fmt.Errorf("--from: %w", err)
+			return err
 		}
 		if options.Shards < 0 || options.Shards > schema.MaxShards {
 			return fmt.Errorf("--shards must be from 1 to %d", schema.MaxShards)

@@ -177,7 +177,7 @@ func TestBackup(t *testing.T) {
 	for name, scenario := range map[string]func(rig){
 		"moments": moments, "crashes": crashes, "folder": throughAFolder, "bucket": throughABucket,
 		"handovers": handovers, "newcomer": newcomer, "many": manyLostPlaces, "values": everyValue,
-		"redefined": redefined, "orders": ordersAndCharges,
+		"encrypted": encryptedByCommands, "redefined": redefined, "orders": ordersAndCharges,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}

@@ -149,6 +149,9 @@ func get(ctx context.Context, s store.Store, name string) ([]byte, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, &Damage{Place: s.String(), Name: name, Fault: "is missing", Missing: true}
 	}
+	if _, changed := errors.AsType[*store.Undecryptable](err); changed { // The key is right, since it has opened the manifest.
+		return nil, damaged(s, name, "it cannot be decrypted, so it has been changed")
+	}
 	return data, err
 }
 
@@ -169,6 +172,9 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 		return nil, fmt.Errorf("%w at %v: it has no %s", ErrNoBackup, s, manifestName)
 	} else if err != nil {
 		return nil, err
+	}
+	if store.IsEncrypted(sealed) {
+		return nil, fmt.Errorf("the backup at %v is encrypted; name its key with --key-file", s)
 	}
 	_, body, _ := bytes.Cut(bytes.TrimSuffix(sealed, []byte(sealTail)), []byte(sealMiddle))
 	if !bytes.Equal(seal(body), sealed) {

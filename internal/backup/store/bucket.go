@@ -10,22 +10,20 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 const (
 	// transferTimeout is for one file, so that a server that trickles cannot stop a backup for good.
 	transferTimeout = 5 * time.Minute
-	// The S3 client repeats a request only until the headers of its reply have come. One whose body breaks off is made
+	// The S3 client repeats a request only until the headers of its reply have come. One whose body breaks off, or that meets a conflict, is made
 	// so many times, with a pause that doubles.
-	maxDownloads       = 8
-	firstDownloadPause = 20 * time.Millisecond
+	maxTries   = 8
+	firstPause = 20 * time.Millisecond
 )
 
 type bucket struct {
@@ -36,29 +34,27 @@ type bucket struct {
 // openBucket takes s3://BUCKET/PREFIX?endpoint=URL&region=NAME, and finds credentials where AWS's own tools do.
 func openBucket(u *url.URL) (Store, error) {
 	query := u.Query()
-	address := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"),
-		"https://s3.amazonaws.com")
-	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	address, region := query.Get("endpoint"), query.Get("region")
 	query.Del("endpoint")
 	query.Del("region")
 	if u.Host == "" || u.User != nil || len(query) > 0 {
 		return nil, errors.New("a bucket is named as s3://BUCKET/PREFIX?endpoint=URL&region=NAME; credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
+	settings, err := loadAWSSettings(region)
+	if err != nil {
+		return nil, err
+	}
+	address = cmp.Or(address, settings.endpoint)
 	endpoint, err := url.Parse(address)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("the endpoint %q must begin with https:// or http://", address)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("the endpoint %q must begin with https:// or http://, and have no path", address)
 	}
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
-		sources = append(sources, &credentials.IAM{})
-	}
-	transport, err := newTransport(endpoint.Scheme == "https")
+	transport, err := newTransport(endpoint.Scheme == "https", settings.roots)
 	if err != nil {
 		return nil, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials(sources),
-		Secure: endpoint.Scheme == "https", Region: region, Transport: transport,
+		Creds: settings.credentials, Secure: endpoint.Scheme == "https", Region: settings.region, Transport: transport,
 	})
 	return bucket{minio.Core{Client: client}, u.Host, strings.Trim(path.Clean("/"+u.Path), "/")}, err
 }
@@ -85,7 +81,7 @@ func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b bucket) get(ctx context.Context, name string) (data []byte, etag string, _ error) {
-	err := download(ctx, func() (brokeOff bool, _ error) {
+	err := repeat(ctx, func() (brokeOff bool, _ error) {
 		ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 		defer cancel()
 		body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
@@ -100,15 +96,15 @@ func (b bucket) get(ctx context.Context, name string) (data []byte, etag string,
 	return data, etag, b.explain(name, err)
 }
 
-// download repeats a read that breaks off.
-func download(ctx context.Context, read func() (brokeOff bool, _ error)) error {
+// repeat makes a request for as long as it asks for that, within a bound.
+func repeat(ctx context.Context, request func() (again bool, _ error)) error {
 	for tries := 1; ; tries++ {
-		brokeOff, err := read()
-		if !brokeOff || tries == maxDownloads {
+		again, err := request()
+		if !again || tries == maxTries {
 			return err
 		}
 		select {
-		case <-time.After(firstDownloadPause << (tries - 1)):
+		case <-time.After(firstPause << (tries - 1)):
 		case <-ctx.Done():
 			return err
 		}
@@ -117,6 +113,15 @@ func download(ctx context.Context, read func() (brokeOff bool, _ error)) error {
 
 // Swap is a conditional write. On a server that lacks those, only the comparison just before it guards the file.
 func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
+	return repeat(ctx, func() (again bool, _ error) {
+		err := b.swap(ctx, name, old, data)
+		// S3 says so while another write of the file is under way, which may yet fail.
+		refusal, _ := errors.AsType[minio.ErrorResponse](err)
+		return refusal.StatusCode == http.StatusConflict, err
+	})
+}
+
+func (b bucket) swap(ctx context.Context, name string, old, data []byte) error {
 	var condition minio.PutObjectOptions
 	switch found, etag, err := b.get(ctx, name); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -140,7 +145,7 @@ func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
 	switch found, failure := b.Get(ctx, name); {
 	case failure == nil && bytes.Equal(found, data):
 		return nil
-	case status == http.StatusPreconditionFailed, status == http.StatusConflict:
+	case status == http.StatusPreconditionFailed:
 		return ErrChanged
 	}
 	return b.explain(name, err)
@@ -149,7 +154,7 @@ func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
 func (b bucket) List(ctx context.Context) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	options := minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}
-	err := download(ctx, func() (brokeOff bool, _ error) {
+	err := repeat(ctx, func() (brokeOff bool, _ error) {
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 			if object.Err != nil {
 				_, unanswered := errors.AsType[*url.Error](object.Err)

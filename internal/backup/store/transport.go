@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/xml"
 	"io"
 	"net"
@@ -15,10 +16,13 @@ import (
 // stallTimeout is how long a connection to a bucket may carry nothing. The S3 client times only a reply's headers.
 var stallTimeout = time.Minute
 
-func newTransport(secure bool) (http.RoundTripper, error) {
+func newTransport(secure bool, roots *x509.CertPool) (http.RoundTripper, error) {
 	transport, err := minio.DefaultTransport(secure)
 	if err != nil {
 		return nil, err
+	}
+	if secure && roots != nil {
+		transport.TLSClientConfig.RootCAs = roots
 	}
 	dial, timeout := transport.DialContext, stallTimeout
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -183,15 +185,14 @@ func (w *world) bootAll(backups map[*machine]*disk) {
 	}
 }
 
-// bootDrained starts the others, if every backup has them all drained and empty. Nobody waits for such a machine, so its silence is the
-// case that the promises leave out. One that speaks must be heard.
+// bootDrained starts the others, if the newest backup has them all drained and empty. The restored nodes all take that backup's view.
+// Nobody waits for such a machine, so its silence is the case that the promises leave out. One that speaks must be heard.
 func (w *world) bootDrained(backups map[*machine]*disk) {
 	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] != nil })
-	for _, d := range backups {
-		view := new(topology.View).Apply(d.view)
-		if slices.ContainsFunc(others, func(m *machine) bool { return isAwaited(view, m.disk.node) }) {
-			return
-		}
+	newest := slices.MaxFunc(slices.Collect(maps.Values(backups)), func(a, b *disk) int { return cmp.Compare(a.view.GetVersion(), b.view.GetVersion()) })
+	view := new(topology.View).Apply(newest.view)
+	if slices.ContainsFunc(others, func(m *machine) bool { return isAwaited(view, m.disk.node) }) {
+		return
 	}
 	for _, m := range others {
 		m.boot()

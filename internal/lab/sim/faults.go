@@ -301,7 +301,7 @@ func (w *world) drain(m *machine, d time.Duration) {
 }
 
 func (w *world) addMachine() {
-	if len(w.machines) < maxMachines {
+	if !w.isFull() {
 		w.newMachine().boot()
 	}
 }

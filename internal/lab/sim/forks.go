@@ -24,7 +24,7 @@ func forgettingOf(seed uint64) func(*world) {
 
 // loseBranch rolls every machine back to before another joined, while that one is down. Then it comes back.
 func (w *world) loseBranch() {
-	if len(w.machines) >= maxMachines {
+	if w.isFull() {
 		return
 	}
 	backups, later := w.copyDisks(w.machines), w.newMachine()

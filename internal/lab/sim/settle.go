@@ -183,6 +183,9 @@ func (w *world) sumUp() {
 	for _, r := range w.reports() {
 		w.stats.Spreads += len(r.Index.GetSpreads())
 	}
+	if w.view.Shard(api.CatalogShard).GetReplicasByDefault() {
+		w.stats.CatalogsGrown++
+	}
 	for _, s := range w.view.Shards() {
 		for _, m := range s.Members {
 			if !slices.ContainsFunc(s.Founders, func(f *api.Member) bool { return f.Replica == m.Replica }) {

@@ -50,7 +50,7 @@ func (w *world) cloneAndWake() {
 // cloneNewcomer does that to a machine that has only just joined. It holds no replica by which it could be fenced,
 // so it must not take for new the ones that its copy has been given meanwhile.
 func (w *world) cloneNewcomer() {
-	if len(w.machines) >= maxMachines {
+	if w.isFull() {
 		w.cloneAndWake()
 		return
 	}

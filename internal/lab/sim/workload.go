@@ -99,7 +99,9 @@ func (l *workload) anyValue(x *shopIndex) string {
 
 // createTables also asks for the indexes that are ready before the first write.
 func (l *workload) createTables() {
-	l.setReplicas("", l.drawReplicas())
+	if replicas := l.drawReplicas(); !l.catalogByDefault {
+		l.setReplicas("", replicas)
+	}
 	for _, x := range []*shopIndex{l.byEmail, l.open} {
 		l.history.Tables = append(l.history.Tables, history.Table{Name: x.Table, Key: []string{"id"}})
 		table := &api.CreateTable{Name: x.Table, Key: []string{"id"}, Shards: uint32(between(l.schedule, 1, 3)), Replicas: l.drawReplicas(), Changes: l.retentionOfShop()}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -52,7 +54,7 @@ const nodesForFive = api.MaxReplicas + 2
 // reboots together make it wait for every node of the cluster. Nodes that are only away still count, so an outage changes nothing.
 func (l *leader) tendOwnReplicas(e *edit) {
 	s := l.ahead.Shard(api.CatalogShard)
-	if s == nil || s.Replicas != 0 && !s.ReplicasByDefault || l.machine.options.KeepThreeReplicas || version.Lacks(e.format, version.Format6) {
+	if s == nil || s.Replicas != 0 && !s.ReplicasByDefault || version.Lacks(e.format, version.Format6) {
 		return
 	}
 	room := zones{}
@@ -64,7 +66,7 @@ func (l *leader) tendOwnReplicas(e *edit) {
 	switch fits := room.nodes() >= api.MaxReplicas && !room.crowd(api.MaxReplicas); {
 	case s.ReplicasByDefault && !fits:
 		e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = 0, false
-	case !s.ReplicasByDefault && fits && room.nodes() >= nodesForFive:
+	case !s.ReplicasByDefault && fits && room.nodes() >= cmp.Or(l.machine.options.NodesForFive, nodesForFive):
 		e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = api.MaxReplicas, true
 	}
 }

@@ -2939,7 +2939,9 @@ type GiveUpRequest struct {
 	// Of a node that answers, only the damaged replicas that cannot rejoin are given up.
 	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Refuse unless each shard keeps an undamaged replica of every majority.
-	IfNoLoss      bool `protobuf:"varint,410,opt,name=if_no_loss,json=ifNoLoss,proto3" json:"if_no_loss,omitempty"`
+	IfNoLoss bool `protobuf:"varint,410,opt,name=if_no_loss,json=ifNoLoss,proto3" json:"if_no_loss,omitempty"`
+	// A rescuer needs this while the catalog is down. The node that refuses a call without it writes it to its log.
+	Code          string `protobuf:"bytes,411,opt,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2986,6 +2988,13 @@ func (x *GiveUpRequest) GetIfNoLoss() bool {
 		return x.IfNoLoss
 	}
 	return false
+}
+
+func (x *GiveUpRequest) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
 }
 
 // Risk says what giving up may cost one table or index. The catalog has neither name.
@@ -3367,11 +3376,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"waitingFor\x12\x14\n" +
 	"\x05bytes\x18\x14 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04load\x18\x15 \x01(\rR\x04load\x12\x12\n" +
-	"\x04rows\x182 \x01(\x04R\x04rows\"D\n" +
+	"\x04rows\x182 \x01(\x04R\x04rows\"Y\n" +
 	"\rGiveUpRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"if_no_loss\x18\x9a\x03 \x01(\bR\bifNoLoss\"\x8e\x01\n" +
+	"if_no_loss\x18\x9a\x03 \x01(\bR\bifNoLoss\x12\x13\n" +
+	"\x04code\x18\x9b\x03 \x01(\tR\x04code\"\x8e\x01\n" +
 	"\x04Risk\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x120\n" +

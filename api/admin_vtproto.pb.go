@@ -1068,6 +1068,7 @@ func (m *GiveUpRequest) CloneVT() *GiveUpRequest {
 	}
 	r := new(GiveUpRequest)
 	r.IfNoLoss = m.IfNoLoss
+	r.Code = m.Code
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2880,6 +2881,9 @@ func (this *GiveUpRequest) EqualVT(that *GiveUpRequest) bool {
 		}
 	}
 	if this.IfNoLoss != that.IfNoLoss {
+		return false
+	}
+	if this.Code != that.Code {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5720,6 +5724,15 @@ func (m *GiveUpRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Code) > 0 {
+		i -= len(m.Code)
+		copy(dAtA[i:], m.Code)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Code)))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.IfNoLoss {
 		i--
 		if m.IfNoLoss {
@@ -7060,6 +7073,10 @@ func (m *GiveUpRequest) SizeVT() (n int) {
 	}
 	if m.IfNoLoss {
 		n += 3
+	}
+	l = len(m.Code)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13908,6 +13925,42 @@ func (m *GiveUpRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IfNoLoss = bool(v != 0)
+		case 411:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Code", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Code = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,8 @@ func rescuerCertCommand() *cobra.Command {
 		Use:   "rescuer NAME...",
 		Short: "Make a certificate for whoever is on call",
 		Long: `It runs "status" and "give-up --if-no-loss", and nothing else. Unlike an admin's, it works
-while the cluster waits for a machine after a power cut.`,
+while the cluster waits for a machine after a power cut. The give-up then also needs
+a code that the node writes to its log.`,
 		Example: "  ledgerline certs rescuer on-call",
 		Args:    argsFrom(1, anyNumber),
 	}, certs.Open, func(p printer, ca *certs.Authority, names []string) error {

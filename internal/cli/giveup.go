@@ -45,6 +45,7 @@ func giveUpCommand() *cobra.Command {
 	// journal/bugs/bug-an-operator-who-is-wrong.md.
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
 	ifNoLoss := cmd.Flags().Bool("if-no-loss", false, "go on only if each shard keeps enough replicas to have every acknowledged write")
+	code := cmd.Flags().String("code", "", "the code from a node's log, which a rescuer's certificate needs while the catalog is down")
 	cmd.MarkFlagsMutuallyExclusive("accept-data-loss", "if-no-loss")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *accepted || *ifNoLoss {
@@ -53,7 +54,7 @@ func giveUpCommand() *cobra.Command {
 		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --if-no-loss or, if that is refused, with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
 	}
 	return withRescue(cmd, func(ctx context.Context, r *remote, args []string) error {
-		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args, IfNoLoss: *ifNoLoss})
+		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args, IfNoLoss: *ifNoLoss, Code: *code})
 		if err != nil {
 			return err
 		}

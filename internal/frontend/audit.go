@@ -36,7 +36,9 @@ func (a audited) Alter(ctx context.Context, req *api.AlterRequest) (*api.AlterRe
 }
 
 func (a audited) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
-	return recorded(ctx, a.Server, auth.AllTables, "give_up", asJSON(req), a.admin.GiveUp, req)
+	shown := req.CloneVT()
+	shown.Code = ""
+	return recorded(ctx, a.Server, auth.AllTables, "give_up", asJSON(shown), a.admin.GiveUp, req)
 }
 
 // Verify records only those steps of a repair that found something to mend, for there are thousands.

@@ -50,14 +50,18 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkNotRevoked(ctx, b.Host); err != nil {
+	if isRescuer(ctx) && !req.IfNoLoss {
+		return nil, a.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "a rescuer's certificate cannot accept a loss; run this with --if-no-loss, or ask an admin"))
+	}
+	checkNotRevoked, err := a.revocationCheck(ctx, b.Host, req.Code)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkNotRevoked(); err != nil {
 		return nil, err
 	}
 	if err := a.refuseIfCopied(b); err != nil {
 		return nil, err
-	}
-	if isRescuer(ctx) && !req.IfNoLoss {
-		return nil, a.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "a rescuer's certificate cannot accept a loss; run this with --if-no-loss, or ask an admin"))
 	}
 	view := b.Host.View()
 	lost := &wire.Lost{Cluster: view.Cluster, Account: uint64(quota.FromContext(ctx))}
@@ -81,7 +85,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	var heard map[api.NodeID]catalog.Heard
 	var damaged []api.ReplicaID
 	err = a.watchSilence(ctx, b.Host, lost, func(context.Context) (err error) {
-		if err := a.checkNotRevoked(ctx, b.Host); err != nil {
+		if err := checkNotRevoked(); err != nil {
 			return err
 		}
 		view = b.Host.View()
@@ -156,19 +160,28 @@ func (a admin) Trail(ctx context.Context, req *api.TrailRequest) (*api.TrailRepl
 	return reply.GetTrail(), err
 }
 
-// checkNotRevoked has the catalog judge the caller, since this node may be cut off and have missed a revocation.
-// Without the catalog it takes only a certificate for a rescue, which needs no revocation, or a rescuer's.
-func (s *Server) checkNotRevoked(ctx context.Context, host Host) error {
-	if s.TLS == nil || s.mayRescue(ctx) {
-		return nil
+// revocationCheck returns a check that has the catalog judge the caller, since this node may be cut off and have missed a revocation.
+// A certificate for a rescue needs none, and nor does a rescuer's that comes with this node's code.
+func (s *Server) revocationCheck(ctx context.Context, host Host, code string) (check func() error, err error) {
+	name := s.Transport.Identity().Node.Name
+	if holder := holderOf(code); holder != name && slices.ContainsFunc(host.View().Nodes(), func(n *api.Node) bool { return n.Name == holder }) {
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "that code is for node %q; name its address with --addr", holder) // The client tries others.
 	}
-	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: host.View().Read()}}
-	if _, err := s.askCatalog(ctx, catalogTimeout, read); err == nil {
-		return nil
+	if s.TLS == nil || certs.IsRescue(originOf(ctx).certificate) || isRescuer(ctx) && s.rescueCode.matches(code, time.Now()) {
+		return func() error { return nil }, nil
 	}
-	return s.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "the catalog has not confirmed your credentials, so this "+
-		"needs the CA's key, or a rescuer's certificate: run the command with such a directory as --certs, without an API key, and "+
-		"with a clock that is less than %v behind this node's", certs.RescueLifetime))
+	return func() error {
+		read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: host.View().Read()}}
+		if _, err := s.askCatalog(ctx, catalogTimeout, read); err == nil {
+			return nil
+		}
+		if isRescuer(ctx) {
+			return s.askForCode(ctx, name)
+		}
+		return s.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "the catalog has not confirmed your credentials, so this "+
+			"needs the CA's key, or a rescuer's certificate: run the command with such a directory as --certs, without an API key, and "+
+			"with a clock that is less than %v behind this node's", certs.RescueLifetime))
+	}, nil
 }
 
 // checkSurvivors refuses a give-up that the nodes which are left could not go on by, or must not.

@@ -30,6 +30,17 @@ A revocation succeeds only once every node has saved it, so after a plain power 
 What remains is block-exact snapshots of all running nodes from before the revocation, beside a dark machine with later writes. The nodes see the same
 bytes as from the rightful owner after a power cut. Only something outside the cluster could tell the two apart.
 
+**That did lose writes.** With two nodes on such snapshots, a revoked rescuer gave the third up, and a write that only that one had was gone from the table.
+
+| Option | Outcome |
+|---|---|
+| Take the certificate only within some hours of the disk's last use | It narrows the window and does not close it, and a long power cut needs `ca.key` again. |
+| Fetch a revocation list from outside | It needs a service that most clusters lack, and that is up during their outage. |
+| **Ask also for a code that the node writes to its log** | Chosen. Access to the logs is the thing outside the cluster. It costs a second command. |
+
+The code is only in memory and in the log, and lasts ten minutes. A catalog that answers judges the certificate instead. A revoked one can still see the status at such snapshots,
+and a rightful rescuer can still lose writes there, as an admin can: the line with the code warns of that. `TestARevokedRescuerGivesNoNodeUpAtSnapshotsFromBeforeItsRevocation` has the case.
+
 The same reasoning gives such keys `/metrics` without any table's name, and a console that only says what is awaited. At first any node that could confirm no keys did so,
 and the tests of old disks and of given-up nodes caught a revoked key there. Now most of the catalog's members must answer, and be waiting.
 `TestWhoeverIsOnCallSeesAndEndsTheWaitForADarkMachine` has all of it.

@@ -47,4 +47,4 @@ The main job was timed in turn with 00d62b12 on 32 cores, by `bench sweep --rate
 | 485, 638, 3407 | The simulation's check was wrong or impatient. See [the changed tests](changed-tests-format-6.md). |
 | 2701682 | **Untraced.** Three records had not expired about 15 s after their time. The agreed time was 30 s behind, though no clock had jumped by more than 4 s, so the ceiling is the suspect. |
 | 2702207 | **Untraced.** After an outage, the child of a merge never caught up with its parents, and the load went on. The run ended with one intent at an index shard, and with copies that did not keep their pace. |
-| 2702636 | **Untraced.** One machine was given up, and the other four were then restored from backups. The first saw a fork, and set aside a store that the simulation takes for intact. |
+| 2702636 | The simulation's check was wrong. Three backups had a machine retired and empty, and the fourth was 0.15 s too old for that. The simulation expected a wait for the machine if any backup awaited it, but the nodes take the newest view. It now goes by that, and starts the machine at once, which must then be heard and keep its store. |

@@ -3,13 +3,16 @@ package process
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 func TestWhoeverIsOnCallSeesAndEndsTheWaitForADarkMachine(t *testing.T) {
@@ -36,7 +39,11 @@ func TestWhoeverIsOnCallSeesAndEndsTheWaitForADarkMachine(t *testing.T) {
 		s.PowerOff(i)
 	}
 	must(t, s.Restart(0))
-	as("on-call", "give-up", dark, s.Nodes()[1].Name, "--if-no-loss").refuses(t, "could lose acknowledged writes")
+	as("on-call", "give-up", dark, "--if-no-loss").refuses(t, "--code")
+	log, err := os.ReadFile(s.Nodes()[0].Log)
+	must(t, err)
+	code := string(regexp.MustCompile(`a rescuer asks.* code=(\S+)`).FindSubmatch(log)[1])
+	as("on-call", "give-up", dark, s.Nodes()[1].Name, "--if-no-loss", "--code", code).refuses(t, "could lose acknowledged writes")
 	must(t, s.Restart(1))
 
 	shows := func(page, secret string, wanted int, text string) func() bool {
@@ -55,16 +62,54 @@ func TestWhoeverIsOnCallSeesAndEndsTheWaitForADarkMachine(t *testing.T) {
 		t.Error("a stranger is shown something")
 	}
 
-	as("former", "give-up", dark, "--if-no-loss").refuses(t, "")
+	as("former", "give-up", dark, "--if-no-loss", "--code", code).refuses(t, "")
 	as("on-call", "give-up", dark, "--accept-data-loss").refuses(t, "cannot accept a loss")
 	if status := as("on-call", "status").succeeds(t); !strings.Contains(status, "--if-no-loss") {
 		t.Errorf("the status is:\n%s", status)
 	}
-	as("on-call", "give-up", dark, "--if-no-loss").succeeds(t)
+	as("on-call", "give-up", dark, "--if-no-loss", "--code", code, "--addr", s.Addresses()[1]).succeeds(t) // It finds the code's node.
 	for id := range records {
 		eventually(t, "a record", func() bool {
 			code, _ := s.http(s.anonymous, 0, "POST /v1/tables/orders/get", fmt.Sprintf(`{"key": {"id": %d}}`, id), "Authorization", "Bearer "+key)
 			return code == http.StatusOK
 		})
 	}
+}
+
+// The nodes cannot tell these snapshots from a power cut, and the thief's certificate from a good one.
+func TestARevokedRescuerGivesNoNodeUpAtSnapshotsFromBeforeItsRevocation(t *testing.T) {
+	t.Parallel()
+	s, revoke := startApart(t, local.Config{})
+	fill(t, connect(t, s.Cluster), "orders", 1)
+	s.certs(t, "rescuer", "former")
+	dir := filepath.Join(s.CertsDir(), "rescuers", "former")
+	former, err := client.LoadTLS(dir)
+	must(t, err)
+	snapshots := []string{t.TempDir(), t.TempDir()}
+	for i, snapshot := range snapshots {
+		s.Kill(i)
+		must(t, os.CopyFS(snapshot, os.DirFS(s.Nodes()[i].Dir)))
+		restart(t, s.Cluster, i)
+	}
+	revoke(0, certs.Serial(former.Certificates[0].Leaf)).succeeds(t)
+	s.cli(t, "put", "orders", `{"id": 100}`)
+
+	for i := range 3 {
+		s.PowerOff(i)
+	}
+	for i, snapshot := range snapshots {
+		must(t, local.RestoreAsNewFiles(s.Nodes()[i].Dir, snapshot))
+		_, err := datadir.Adopt(s.Nodes()[i].Dir) // It then passes for a block-exact snapshot.
+		must(t, err)
+		must(t, s.Restart(i))
+	}
+	giveUp := s.command(t, "give-up", s.Nodes()[2].Name, "--if-no-loss", "--certs", dir)
+	run(t, giveUp...).refuses(t, "--code")
+	run(t, append(giveUp, "--code", s.Nodes()[0].Name+":AAAAAAAAAAAAAAAA")...).refuses(t, "--code")
+
+	must(t, s.Restart(2))
+	eventually(t, "the write that only the dark machine has", func() bool {
+		code, _ := s.http(s.TLS(), 0, "POST /v1/tables/orders/get", `{"key": {"id": 100}}`)
+		return code == http.StatusOK
+	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -60,6 +61,7 @@ func newPlainWorld(seed uint64, adjust ...func(*settings)) *world {
 	w := &world{schedule: newSchedule(seed+*shift, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 1 << 20, snapshotChunkBytes: 256,
+		nodesForFive: math.MaxInt, // A directed test places its faults by the replicas that it has chosen.
 	}}
 	if *trace {
 		w.trace = Trace{To: os.Stdout, Shard: api.ShardID(*traceOf)}

@@ -16,3 +16,7 @@ A copy that first sets three replicas passes, with its control. Nobody else has 
 [a given-up node](../bugs/bug-given-up-empty-node-is-awaited.md), which `dark.pml -DRETIRED` checks: snapshots from before the retirement await
 it, and it takes no replica after that. It is not given up, so a revocation still names it, and a shard that was set back still asks it as a former holder.
 A zone that is out is spared, also for `--away-after` once its first machine is back. The hour begins again with each leader of the catalog.
+
+**In the simulation** this default was at first never played: every schedule chose the catalog's replicas, and none had seven machines. Now three in four leave the
+choice to the catalog. Most of those lower the threshold to five or six nodes, so that the catalog grows under faults and shrinks again, and one seed in ten has up to nine machines.
+Of the first 200 seeds, 41 ended with five replicas by default, and none failed. The directed tests keep three, since their stories need a machine without the catalog.

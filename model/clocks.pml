@@ -24,7 +24,8 @@
  *
  * With -DJUMPS any number of wall clocks may be fast at once. Commits may then be dated wrongly, but the ceiling
  * (clustertime/ceiling.go) still keeps the agreed time from being ahead. Nodes carry the ceiling for the next leader, and
- * it is logged for when none does. No monotonic clock leaps here, since that and a jump together are time that has passed.
+ * it is logged for when none does. A restart here is a reboot, since a node's marker keeps its ceiling through any other.
+ * No monotonic clock leaps here, since that and a jump together are time that has passed.
  * Jumps that are small enough to pass for a delay or a short shutdown are left out.
  *
  *   -DNO_CEILING       the agreed time is whatever most clocks show;

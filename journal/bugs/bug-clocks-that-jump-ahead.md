@@ -11,7 +11,7 @@ Every node carries it forward, so a new leader of the catalog allows no jump eit
 | Allow some minutes at every vote or new leader | Sessions live for minutes, and the allowances would add up. |
 | Stop all deleting after a jump | Disks would fill until somebody came. Under a ceiling it goes on, late by a constant. |
 | Keep the ceiling up when most clocks go back | A cluster that was founded with fast clocks would never be guarded, and a hold that slow clocks dated would lapse when they were mended. |
-| Believe no shutdown at all | Every restart of a single node would need an operator. So a jump of under five minutes while no node runs still passes. |
+| Believe no shutdown at all | Every restart of a single node would need an operator. So a jump of under five minutes while every machine reboots still passes. |
 | Make the wait a problem in `status` | `status --check` gates restarts, and nothing about a restart is less safe. It is a note. |
 
 **What else deleted by time.** Feeds and holds already went by the agreed time. Notes of progress, the longer life of stamped
@@ -23,8 +23,24 @@ Each cut now notes in the manifest how far it is ahead of the agreed time, and t
 so a run asks once and carries the answer forward by its monotonic clock. While its cuts are ahead it asks again each minute, to hear of `accept-time`.
 `TestNothingIsDeletedByAJumpOfTheClocksUntilItIsAccepted` has this and that command.
 
-**Small jumps stay.** In one history all nodes are off for four minutes. In another they are off for a second, and their clocks jump by the rest.
+**Small jumps stay.** In one history all machines are off for four minutes. In another they are off for a second, and their clocks jump by the rest.
 Every disk, clock and message is the same from then on, so no later observation tells them apart. Deleting four minutes late for good would be safe in both.
 But the next stop adds its own length, so no bounded delay is safe for every history, and in the first history expiry is promised within seconds,
 unaided. The simulation demands 4 s after its power cuts. A jump under 5 s is likewise the same as monotonic clocks that stood still, or ran slow, beside right wall clocks.
 The other design is simple: delete `maxShutdown`, the headroom and the gain of a third. Every restart of a single node would then make expiry later, until an operator accepts the time.
+
+## Slow clocks and restarts
+
+**Seen.** In seed 2701682 records expired 30 s late, though one clock alone had jumped, by 4 s. A trace of the ceiling showed three causes in a row.
+
+1. The leader's monotonic clock ran a quarter slow. The ceiling's gain of a third only just matched that, so headroom that was lost once never came back.
+2. A node that carried the ceiling gave it no gain at all. Each change of leader took 3 s of the 5, and after the second the clocks seemed to have jumped.
+3. All processes then died. An exceeded ceiling gets no credit for a stop, and went back to where it was logged 33 s before.
+
+**Fix.** The gain is a half, and nodes apply it too. An exceeded ceiling is logged every 5 s. A node carries the ceiling by its machine's uptime, and keeps it in its marker.
+
+**That also closes a case.** We had said that nothing tells a stop of four minutes from a jump during a short one. That holds only if every machine has rebooted: otherwise an uptime tells.
+So a jump during a stop of the processes now deletes nothing, and neither a long stop of them nor a suspension needs `accept-time` any more. A container whose marker dies with it counts as rebooted.
+
+**Not done: deleting 5 s, or five minutes, later for good.** Reads do not hide an expired record, so that delay would show. Hiding would not help either, since a record that a jump hides early is as wrong an answer as one that it deletes.
+And two small jumps in a row would outrun the delay.

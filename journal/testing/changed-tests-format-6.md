@@ -12,7 +12,7 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | `TestALeaderWhoseClocksHaveStoppedGoesByItsFollowers` | Its change drew `if_absent` at random, for a record that exists, and so was refused before anything was tested. | As strict. |
 | `TestEveryPromiseHoldsThroughAnUpgrade` | It failed one run in three, since the checker read paths as format 6 does while the cluster was at 4 or 5. Its tables now draw nothing that the formats read differently. | **Slightly looser.** A list at an outer name, and a `SET` of an outer name, were drawn across an upgrade before. Other runs still draw them. To be as strict, the checker must accept either reading until the format has risen. |
 | `TestAJointGroupGoesBackToItsOldVoters` | It noted the term of the last removal, which on one seed was that of a later move. It now notes the first, and still catches its planted bug. | Not yet reviewed |
-| The simulation's demand that records expire on time (`excuseLateExpiry`) | Seed 638: after a jump of the clocks and a restart of every node, deleting is late by design. | **Looser, and by more than its reason needs.** It drops the demand for the whole schedule, asks for no restart, and goes by the product's own status. So it no longer catches expiry that stops altogether while `accept-time` is asked for. With that bug put in, the tests of `catalog` and `sim` whose names have Jump, Clock, Ceiling or Expir all pass. Random schedules were not run with it. To be as strict, it must allow only the time that the restart has lost. |
+| The simulation's demand that records expire on time (`excuseLateExpiry`) | Seed 638: after a jump of the clocks and a restart of every node, deleting is late by design. | **Looser, and by more than its reason needs.** It drops the demand for the whole schedule, asks for no restart, and goes by the product's own status. So it no longer catches expiry that stops altogether while `accept-time` is asked for. With that bug put in, the tests of `catalog` and `sim` whose names have Jump, Clock, Ceiling or Expir all pass. Random schedules were not run with it. **Since tightened:** it now acts only when no running node carries a ceiling, allows what the ceiling lost by that, and at most the outage and a minute. `TestAPowerCutAfterAJumpLosesLittleTime` catches expiry that stops. |
 | The two tests of builds and background work that wait while they are held | Deleted with the holds, since every class now keeps a least share. `TestEveryClassKeepsItsLeastShareWhateverIsShort` replaces them. | **Looser.** They held a build to 1/25 of an overloaded lane, and maintenance to nothing. The new test lets every class have 1/4, which is meant only for copies. With `overloaded: OverloadedShare` given to builds, or to maintenance, all tests of `sched` and `admission` pass. Starving a class is still caught. The test now holds every class but copies to 1/25 again. |
 | The test that bulk work yields before the engine has writes refused | Replaced by `TestAnEngineThatIsBehindSlowsOnlyTheClassesThatFillIt`. | As strict. It fails if the rule for an engine that is behind is removed. |
 | `TestABuildSettlesAtWhatClientsCanBear`, `TestABuildGivesWayToAQueueThatCameWithIt` | Builds got twice the room: a mean wait of 6 ms for 3, and a lane's delay of 1.2 ms for 0.6. The case "they are quick anyway" was doubled with that, and the others name the constant. | **Looser, by design.** They hold the new limits as tightly, but no longer catch a build that raises the clients' mean wait from 1 ms to 5. |

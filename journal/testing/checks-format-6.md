@@ -45,6 +45,6 @@ The main job was timed in turn with 00d62b12 on 32 cores, by `bench sweep --rate
 | 91209 | A resting index leader refused a page after its cluster grew. Fixed. |
 | 2 | [Two accounts got one email.](../bugs/bug-child-keeps-a-value-that-its-parent-lost.md) Fixed. |
 | 485, 638, 3407 | The simulation's check was wrong or impatient. See [the changed tests](changed-tests-format-6.md). |
-| 2701682 | **Untraced.** Three records had not expired about 15 s after their time. The agreed time was 30 s behind, though no clock had jumped by more than 4 s, so the ceiling is the suspect. |
+| 2701682 | Three records had not expired about 15 s after their time. [Slow monotonic clocks had used up the ceiling's headroom.](../bugs/bug-clocks-that-jump-ahead.md#slow-clocks-and-restarts) Fixed. |
 | 2702207 | **Untraced.** After an outage, the child of a merge never caught up with its parents, and the load went on. The run ended with one intent at an index shard, and with copies that did not keep their pace. |
 | 2702636 | **Untraced.** One machine was given up, and the other four were then restored from backups. The first saw a fork, and set aside a store that the simulation takes for intact. |

@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Every clock jumps ahead, while the catalog's machines restart in turn or the power fails. No record may expire,
@@ -62,4 +65,76 @@ func (s *sessions) restartCatalogInTurn() {
 		s.sleep(3 * time.Second)
 		m.keepDown(s.upTo(2*time.Second), false)
 	}
+}
+
+func (c *client) status() *api.StatusReply {
+	status := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
+	reply, err := c.ask(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: status}})
+	if err != nil {
+		c.fail("there is no status: %v", err)
+	}
+	return reply.GetCatalog().GetStatus()
+}
+
+func (c *client) waitsForOperator() bool {
+	return slices.ContainsFunc(c.status().GetNotes(), func(note string) bool { return strings.Contains(note, "accept-time") })
+}
+
+// The machines stay up, so their uptimes tell a jump of four minutes from a stop of that length, or of a longer one.
+func TestAStopOfAllProcessesHidesNoJumpAndLosesNoTime(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ stop, jump time.Duration }{{time.Second, 4 * time.Minute}, {4 * time.Minute, 0}, {time.Hour, 0}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := newSessions(plainWorld(t, *first))
+			for _, m := range s.machines {
+				m.keepDown(c.stop, false)
+				m.jumpClockBy(c.jump)
+			}
+			s.sleep(c.stop + 15*time.Second)
+			if lead := s.agreedLead(); lead > 5*time.Second || lead < -2*time.Second {
+				s.fail("the cluster deletes by a time that is %v ahead", lead)
+			}
+		})
+	}
+}
+
+// Monotonic clocks that run a quarter slow once used up the ceiling's headroom, some of it each time that the catalog had no leader.
+func TestSlowMonotonicClocksDoNotHoldUpDeleting(t *testing.T) {
+	t.Parallel()
+	s := newSessions(plainWorld(t, *first))
+	for range 4 {
+		for _, p := range s.processes() {
+			reading := p.Now()
+			p.drift = -maxDrift
+			p.startedAt = p.now - (reading*100+100+p.drift-1)/(100+p.drift)
+		}
+		s.sleep(15 * time.Second)
+		for _, m := range s.holders(api.CatalogShard)[1:] {
+			m.keepDown(20*time.Second, true)
+		}
+		s.sleep(21 * time.Second)
+	}
+	s.sleep(10 * time.Second)
+	if lead := s.agreedLead(); lead < -2*time.Second || s.waitsForOperator() {
+		s.fail("the cluster deletes by a time that is %v behind, or waits for an operator", -lead)
+	}
+}
+
+// While the clocks are ahead, deleting goes on. A power cut costs it that cut's length, and a few seconds more.
+func TestAPowerCutAfterAJumpLosesLittleTime(t *testing.T) {
+	t.Parallel()
+	s := newSessions(plainWorld(t, *first))
+	s.jumpAll()
+	s.sleep(50 * time.Second)
+	s.cutAllPower()
+	s.sleep(time.Minute)
+	if lead := s.agreedLead(); lead > 5*time.Second || lead < -15*time.Second {
+		s.fail("the cluster deletes by a time that is %v ahead", lead)
+	}
+}
+
+// agreedLead returns how far the time that the cluster deletes by is ahead of the true one.
+func (c *client) agreedLead() time.Duration {
+	return time.UnixMilli(c.status().GetAgreedTimeMs()).Sub(c.trueTime())
 }

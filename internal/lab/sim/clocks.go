@@ -2,11 +2,7 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/wire"
 
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 )
@@ -109,19 +105,34 @@ func (m *machine) jumpClockBy(by time.Duration) {
 	}
 }
 
-// excuseLateExpiry is for a cluster whose clocks have jumped ahead together. Once all its nodes have restarted, nothing
-// shows how much time has passed since the ceiling was logged. Deleting may then be late, if the status says so.
-func (w *world) excuseLateExpiry() {
-	if w.err == nil && w.expiry != nil && len(w.jumped) > 1 && w.newClient("timekeeper").waitsForOperator() {
-		w.expiry.Late = 0
+// excuseLateExpiry is called when a process has died, with the ceiling that it carried. If no other has one, nothing
+// shows how much time passes, from the ceiling's last logging until the catalog works again. Where clocks have jumped
+// ahead together they cannot be asked, so expiry may be later by what the ceiling has lost, and it may lose no more than that.
+func (w *world) excuseLateExpiry(before time.Time) {
+	const unlogged = time.Minute
+	if w.expiry == nil || w.uncounted || before.IsZero() || !w.carriedCeiling().IsZero() {
+		return
 	}
+	began := w.now
+	var look func()
+	look = func() {
+		after := w.carriedCeiling()
+		if w.uncounted = after.IsZero(); w.uncounted {
+			w.after(100*time.Millisecond, look)
+		} else if len(w.jumped) > 1 && w.expiry.Late != 0 {
+			w.expiry.Late += min(max(before.Sub(after), 0), w.now-began+unlogged)
+		}
+	}
+	look()
 }
 
-func (c *client) waitsForOperator() bool {
-	status := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
-	reply, err := c.ask(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: status}})
-	if err != nil {
-		c.fail("there is no status: %v", err)
+// carriedCeiling returns the median origin of the running nodes' ceilings, or the zero time if none has one.
+func (w *world) carriedCeiling() time.Time {
+	var origins []time.Time
+	for _, p := range w.processes() {
+		if origin := p.machine.marker.Ceiling(); !origin.IsZero() {
+			origins = append(origins, origin)
+		}
 	}
-	return slices.ContainsFunc(reply.GetCatalog().GetStatus().GetNotes(), func(note string) bool { return strings.Contains(note, "accept-time") })
+	return clustertime.EarlyMedian(origins)
 }

@@ -265,8 +265,10 @@ func (m *machine) crash(power bool) {
 	}
 	m.count(p.host.Stats())
 	m.process, m.dark, m.disk = nil, power, m.image()
+	m.excuseLateExpiry(m.marker.Ceiling())
 	if power {
 		m.marker.Forget()
+		m.marker.SetCeiling(time.Time{})
 		m.rebooted = append(m.rebooted, m.disk.node)
 	}
 	for _, other := range m.machines {

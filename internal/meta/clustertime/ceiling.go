@@ -2,7 +2,7 @@ package clustertime
 
 import "time"
 
-// maxShutdown is how much time a cluster believes to have passed while none of its nodes ran.
+// maxShutdown is how much time a cluster believes to have passed while all of its machines were off.
 // No clock can tell such a stop from a jump, so a longer one needs an operator's word.
 const maxShutdown = 5 * time.Minute
 
@@ -31,11 +31,12 @@ func (c *Ceiling) Recover(now time.Duration, cluster time.Time, carried []time.T
 	}
 }
 
-// Follow is called after each vote on the cluster's time. Only most clocks together can lower the ceiling,
+// Follow is called after each vote on the cluster's time, or by a node with its own. Only most clocks together can lower the ceiling,
 // or a slow one that is mended would count as a jump.
 func (c *Ceiling) Follow(now time.Duration, cluster time.Time, byMost bool) {
-	// A monotonic clock may run a quarter slow, so a third more time may have passed than it shows.
-	gained, wanted := c.Origin.Add((now-c.at)/3), cluster.Add(tolerance)
+	// A monotonic clock may run a quarter slow, so a third more time may have passed than it shows. The gain is
+	// more than that, or such a clock would never win back the headroom that a late heartbeat has cost it.
+	gained, wanted := c.Origin.Add((now-c.at)/2), cluster.Add(tolerance)
 	c.at = now
 	switch {
 	case c.Exceeded(cluster):

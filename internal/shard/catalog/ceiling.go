@@ -9,11 +9,13 @@ import (
 )
 
 // The leader keeps the clustertime.Ceiling, and tells it to every node. Those carry it forward for the next leader.
-// It is also logged, for when they all restart.
+// It is also logged, for when all their machines reboot.
 
 const (
 	// logCeilingEvery is how far the ceiling moves before it is logged again.
 	logCeilingEvery = time.Minute
+	// logExceededEvery takes its place while the clocks are beyond it, since a reboot then loses whatever was not logged.
+	logExceededEvery = 5 * time.Second
 	// maxAcceptedLead is how far the cluster's time may be ahead of the one that an operator accepts.
 	maxAcceptedLead = time.Minute
 )
@@ -64,7 +66,11 @@ func (l *leader) logCeiling() {
 	k := &l.roll.time
 	next := &wire.TimeCeiling{Ms: k.ceilingMs(), Exceeded: k.ceiling.Exceeded(k.origin)}
 	moved := time.UnixMilli(next.Ms).Sub(time.UnixMilli(k.logged.GetMs())).Abs()
-	if next.Ms != 0 && (k.logged == nil || moved >= logCeilingEvery || next.Exceeded != k.logged.Exceeded) {
+	every := logCeilingEvery
+	if next.Exceeded {
+		every = logExceededEvery
+	}
+	if next.Ms != 0 && (k.logged == nil || moved >= every || next.Exceeded != k.logged.Exceeded) {
 		k.logged = next
 		l.propose(&wire.CatalogChange{Ceiling: next}, nil)
 	}
@@ -95,7 +101,7 @@ func (k *timekeeper) addToStatus(status *api.StatusReply) {
 	}
 	if k.ceiling.Exceeded(k.origin) {
 		status.Notes = append(status.Notes, fmt.Sprintf("The nodes' clocks show %s, which is %v more than the cluster has seen pass: "+
-			"they have jumped, or all nodes were stopped. The expiry of records, the trimming of change feeds, and the lapse and pruning "+
+			"they have jumped, or all machines were off. The expiry of records, the trimming of change feeds, and the lapse and pruning "+
 			"of backups wait that much longer. If that time is wrong, set the clocks. If it is right, run `ledgerline accept-time`.",
 			utc(k.origin.Add(k.last.Now)), k.origin.Sub(k.ceiling.Origin).Truncate(time.Second)+time.Second))
 	}

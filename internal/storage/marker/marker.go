@@ -43,6 +43,8 @@ type Marker struct {
 	// that, so no restore can set it back. It shows that a marker is whole although its change time has moved, as it
 	// does at any chown. A kernel that clears the rest of the page only makes such a marker say nothing.
 	mirror struct{ run, position atomic.Uint64 }
+	// ceiling is in milliseconds since 1970. It lies beyond the end of the file too, so no copy brings one from another boot.
+	ceiling atomic.Int64
 }
 
 const (
@@ -66,6 +68,23 @@ func (m *Marker) SetPresentAt(uptime time.Duration, absent bool) {
 	m.absent.Store(absent)
 	m.presentAt.Store(int64(uptime))
 	m.presentIn.Store(m.run.Load())
+}
+
+// Ceiling returns the latest that the time of day can have been at the machine's boot (package clustertime), or the zero time.
+func (m *Marker) Ceiling() time.Time {
+	if ms := m.ceiling.Load(); ms != 0 {
+		return time.UnixMilli(ms)
+	}
+	return time.Time{}
+}
+
+// SetCeiling notes that time. It outlasts Forget, since it is there to show that the clock has been set.
+func (m *Marker) SetCeiling(atBoot time.Time) {
+	var ms int64
+	if !atBoot.IsZero() {
+		ms = atBoot.UnixMilli()
+	}
+	m.ceiling.Store(ms)
 }
 
 // Vouches reports whether a log is the one that was last written, given the run that last opened it and its end.

@@ -36,8 +36,6 @@ type clock struct {
 	// former is what origin was before the last leap, or zero.
 	former  time.Time
 	dispute time.Duration
-	// ceiling is the origin of the clustertime.Ceiling, or zero. It outlasts a leap, since it is what shows a jump to the next leader.
-	ceiling time.Time
 	// settled says that it comes from the catalog or from most clocks. Otherwise the agent asks on, and tells it to nobody.
 	settled bool
 	round   *clockRound
@@ -61,7 +59,7 @@ type clockRound struct {
 func (a *agent) readOwnClocks() clustertime.Instant {
 	at, last := clustertime.At(a.env), a.clock.last
 	if at.LeaptSince(last) {
-		a.clock = clock{dispute: a.clock.dispute, former: cmp.Or(a.clock.origin, a.clock.former), ceiling: a.clock.ceiling}
+		a.clock = clock{dispute: a.clock.dispute, former: cmp.Or(a.clock.origin, a.clock.former)}
 	}
 	if at.SetSince(last) {
 		a.clock.round, a.clock.steadyFrom = nil, at.Now+beatTimeout
@@ -97,9 +95,22 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 		origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond,
 	}
 	if a.env.View().Format >= version.Format6 {
-		a.clock.ceiling = time.UnixMilli(told + clustertime.UsualHeadroomMs + reply.CeilingOffsetMs).Add(-at.Now)
+		a.ceiling.Origin = time.UnixMilli(told + clustertime.UsualHeadroomMs + reply.CeilingOffsetMs).Add(-a.env.Uptime())
+		a.env.KeepCeiling(a.ceiling.Origin)
 	}
 	a.publishTime(at, agreed)
+}
+
+// carryCeiling returns the ceiling at an instant, for the next leader of the catalog, or the zero time if the node has none.
+// It goes by the machine's uptime, which also counts a suspension, and the time between two runs of the node.
+func (a *agent) carryCeiling(at clustertime.Instant) time.Time {
+	if a.ceiling.Origin.IsZero() || version.Lacks(a.env.View().Format, version.Format6) {
+		return time.Time{}
+	}
+	uptime := a.env.Uptime()
+	a.ceiling.Follow(uptime, at.Wall.Add(-uptime), false)
+	a.env.KeepCeiling(a.ceiling.Origin)
+	return a.ceiling.Origin.Add(uptime)
 }
 
 func (a *agent) publishTime(at clustertime.Instant, agreed time.Time) {
@@ -112,6 +123,7 @@ func (a *agent) publishTime(at clustertime.Instant, agreed time.Time) {
 func (a *agent) tickClock() {
 	at, c := a.readOwnClocks(), &a.clock
 	a.publishTime(at, time.Time{})
+	a.carryCeiling(at)
 	if c.round != nil && at.Now-c.round.began >= beatTimeout {
 		a.countClocks(at, true)
 		c.round = nil

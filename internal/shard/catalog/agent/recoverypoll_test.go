@@ -77,3 +77,5 @@ func TestARecoveryPollAwaitsAnEmptyNodeThatIsInUse(t *testing.T) {
 		t.Errorf("it awaits the nodes %v", awaited)
 	}
 }
+
+func (viewer) KeptCeiling() time.Time { return time.Time{} }

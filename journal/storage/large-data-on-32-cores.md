@@ -6,7 +6,7 @@ The goal is 100,000 at 150 µs. **It is still missed.**
 **The answer is mostly wake-ups, and not large data.** On the larger machine it is dear for a thread to sleep and be woken, and 18 loops that are each lightly loaded do that all the time.
 A read off the lane adds several more.
 
-**The larger flushes and the larger block cache below are not in the product yet.** They are in commit 202da5e6, whose tests have not all been run.
+**The larger flushes (b993d9db) and the larger block cache (70f235bf, with its test in 097349b6) below are in the history, but were not put in the product.** The text speaks of them as tried.
 
 ## How we looked
 
@@ -55,7 +55,7 @@ One node on three CPUs of a busy machine held 8 million records under a cap of 8
 
 | | Runs | Result | |
 |---|---|---|---|
-| **Flushes twice as large** (53 MB and not 26) | 200 s at 9,000; at 12,000 | Table bytes 1.4 to 1.1 KB; 1.2 to 0.9. Blocks looked at: 6.3 to 5.1; 6.6 to 6.2 | Worth keeping. See below. |
+| **Flushes twice as large** (53 MB and not 26) | 200 s at 9,000; at 12,000 | Table bytes 1.4 to 1.1 KB; 1.2 to 0.9. Blocks looked at: 6.3 to 5.1; 6.6 to 6.2 | **Undecided.** See below. |
 | Pebble with cgo, linked statically | 40 s at 7,000 | Garbage 18.3 to 9.5 KB, collections 1.0 to 0.8 a second, 200 to 198 µs, the same p99s | Not adopted |
 | With cgo, a block cache twice as large | the same | Misses 0.82 to 0.68, and the same reads from the disk | Not kept |
 | Blocks of 4 KB | 40 s at 9,000, twice in turn | Bytes read 2.3 and 2.5 KB to 1.8 and 1.9; a third more misses; the reads' CPU was the same | Not kept: index blocks would double |
@@ -64,6 +64,10 @@ One node on three CPUs of a busy machine held 8 million records under a cap of 8
 **Flushes.** The write buffers had room for three flushes in half of the engine's memory. They now have room for two in two thirds. A node of 9.4 GiB or more was at the ceiling of 640 MB already, and gains nothing.
 What a restart replays is still bounded by that ceiling, by the log's request after each 512 MB, and by the timer of a minute. We raised none of them, since 256 MB already takes 3.3 s.
 A flush of 53 MB put 33 MB in tables. The rest was overwritten or trimmed values, the unused ends of slabs, and the entries themselves.
+
+**The larger flushes may harm a small node.** All three runs of 200 s at 12,000 that had them were overloaded, and refused over 100,000 calls each. The one with small flushes had no error.
+Without cgo the node collected 3.2 times a second, so the buffers may leave a heap of 400 MiB too little room. But the floor's p99 was 137 to 1,147 ms in those runs, against 9, so the machine may be to blame.
+Both runs at 9,000 had errors too, beside other work of ours. The two sizes must be run in turn on a quiet machine before this change is kept.
 
 **cgo** halves the garbage, but the heap then gets less memory, so collections were only a fifth fewer. We saw no gain beyond the noise, and a release would need a C compiler for each architecture.
 It deserves a run that is not void. `go build -tags netgo,osusergo -ldflags '-extldflags=-static'` gives one static binary.

@@ -2332,6 +2332,8 @@ type StatusReply struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Advice about things that are not unhealthy yet.
 	Notes []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
+	// What users feel, or soon may, although nothing is down: calls that are slow or refused, and work that stands still.
+	Warnings []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The data format that the cluster is at.
 	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// The backups, and then the consumers of change feeds. Each lag is as of now.
@@ -2417,6 +2419,13 @@ func (x *StatusReply) GetProblems() []string {
 func (x *StatusReply) GetNotes() []string {
 	if x != nil {
 		return x.Notes
+	}
+	return nil
+}
+
+func (x *StatusReply) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -2712,9 +2721,10 @@ type Traffic struct {
 	Reads  []*Latency             `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
 	Writes []*Latency             `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The requests that the store could not serve, as opposed to those it refused rightly.
-	FailuresPerSecond float32 `protobuf:"fixed32,3,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	FailuresPerSecond      float32 `protobuf:"fixed32,3,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
+	InvalidWritesPerSecond float32 `protobuf:"fixed32,4,opt,name=invalid_writes_per_second,json=invalidWritesPerSecond,proto3" json:"invalid_writes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Traffic) Reset() {
@@ -2764,6 +2774,13 @@ func (x *Traffic) GetWrites() []*Latency {
 func (x *Traffic) GetFailuresPerSecond() float32 {
 	if x != nil {
 		return x.FailuresPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetInvalidWritesPerSecond() float32 {
+	if x != nil {
+		return x.InvalidWritesPerSecond
 	}
 	return 0
 }
@@ -3320,7 +3337,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\x8b\x03\n" +
+	"\rStatusRequest\"\xa7\x03\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -3329,7 +3346,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.ledgerline.v1.ShardStatusR\x06shards\x129\n" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
-	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
+	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x1a\n" +
+	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
 	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
@@ -3355,11 +3373,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12(\n" +
-	"\bcrashing\x18\x9a\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\bcrashing\"\x97\x01\n" +
+	"\bcrashing\x18\x9a\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\bcrashing\"\xd2\x01\n" +
 	"\aTraffic\x12,\n" +
 	"\x05reads\x18\x01 \x03(\v2\x16.ledgerline.v1.LatencyR\x05reads\x12.\n" +
 	"\x06writes\x18\x02 \x03(\v2\x16.ledgerline.v1.LatencyR\x06writes\x12.\n" +
-	"\x13failures_per_second\x18\x03 \x01(\x02R\x11failuresPerSecond\"V\n" +
+	"\x13failures_per_second\x18\x03 \x01(\x02R\x11failuresPerSecond\x129\n" +
+	"\x19invalid_writes_per_second\x18\x04 \x01(\x02R\x16invalidWritesPerSecond\"V\n" +
 	"\aLatency\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x02R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x02R\x04toMs\x12\x1d\n" +

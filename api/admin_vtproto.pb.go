@@ -884,6 +884,11 @@ func (m *StatusReply) CloneVT() *StatusReply {
 		copy(tmpContainer, rhs)
 		r.Notes = tmpContainer
 	}
+	if rhs := m.Warnings; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Warnings = tmpContainer
+	}
 	if rhs := m.Progress; rhs != nil {
 		tmpContainer := make([]*Progress, len(rhs))
 		for k, v := range rhs {
@@ -990,6 +995,7 @@ func (m *Traffic) CloneVT() *Traffic {
 	}
 	r := new(Traffic)
 	r.FailuresPerSecond = m.FailuresPerSecond
+	r.InvalidWritesPerSecond = m.InvalidWritesPerSecond
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Latency, len(rhs))
 		for k, v := range rhs {
@@ -2582,6 +2588,15 @@ func (this *StatusReply) EqualVT(that *StatusReply) bool {
 			return false
 		}
 	}
+	if len(this.Warnings) != len(that.Warnings) {
+		return false
+	}
+	for i, vx := range this.Warnings {
+		vy := that.Warnings[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Format != that.Format {
 		return false
 	}
@@ -2782,6 +2797,9 @@ func (this *Traffic) EqualVT(that *Traffic) bool {
 		}
 	}
 	if this.FailuresPerSecond != that.FailuresPerSecond {
+		return false
+	}
+	if this.InvalidWritesPerSecond != that.InvalidWritesPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5127,6 +5145,17 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Warnings) > 0 {
+		for iNdEx := len(m.Warnings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Warnings[iNdEx])
+			copy(dAtA[i:], m.Warnings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Warnings[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Notes) > 0 {
 		for iNdEx := len(m.Notes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Notes[iNdEx])
@@ -5505,6 +5534,12 @@ func (m *Traffic) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InvalidWritesPerSecond != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.InvalidWritesPerSecond))))
+		i--
+		dAtA[i] = 0x25
 	}
 	if m.FailuresPerSecond != 0 {
 		i -= 4
@@ -6855,6 +6890,12 @@ func (m *StatusReply) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Warnings) > 0 {
+		for _, s := range m.Warnings {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Format != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
@@ -6994,6 +7035,9 @@ func (m *Traffic) SizeVT() (n int) {
 		}
 	}
 	if m.FailuresPerSecond != 0 {
+		n += 5
+	}
+	if m.InvalidWritesPerSecond != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -12491,6 +12535,42 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Notes = append(m.Notes, stringValue)
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warnings", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Warnings = append(m.Warnings, stringValue)
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
@@ -13440,6 +13520,17 @@ func (m *Traffic) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.FailuresPerSecond = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvalidWritesPerSecond", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.InvalidWritesPerSecond = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

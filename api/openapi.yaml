@@ -755,6 +755,7 @@ components:
         catalog_up: {type: boolean}
         data_format: {type: integer, description: It rises once every node knows a newer one.}
         problems: {type: array, items: {type: string}, description: Empty when all is well.}
+        warnings: {type: array, items: {type: string}, description: "Calls that are slow or refused, work that stands still, and settings that differ."}
         notes: {type: array, items: {type: string}, description: Advice about things that are not unhealthy yet.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

@@ -133,6 +133,32 @@ groups:
           summary: "The p99 of queries is {{ $value | humanizeDuration }}."
           runbook: Slow or refused requests
 
+      - alert: LedgerlineSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(ledgerline_request_duration_seconds_bucket{op="write"}[5m]))) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of writes is {{ $value | humanizeDuration }}."
+          runbook: Slow or refused requests
+
+      - alert: LedgerlineWritesInvalid
+        expr: >-
+          sum(rate(ledgerline_request_errors_total{op="write", code="invalid"}[2m]))
+          / sum(rate(ledgerline_request_duration_seconds_count{op="write"}[2m])) > 0.2
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of writes are refused as invalid. If an index is new, check its types."
+          runbook: Slow or refused requests
+
+      - alert: LedgerlineBuildStuck
+        expr: sum by (table, index) (changes(ledgerline_build_scanned_rows[10m])) == 0 and on (table, index) ledgerline_index_state{state="building"}
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The build of {{ $labels.table }}/{{ $labels.index }} is stuck, or has been left paused."
+          runbook: A failed build
+
       - alert: LedgerlineWriteStalls
         expr: increase(ledgerline_engine_write_stalls_total[10m]) > 0
         for: 15m

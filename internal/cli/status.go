@@ -107,7 +107,10 @@ func (p printer) status(status describe.Status, allShards bool) {
 	for _, problem := range status.Problems {
 		p.say("! %s", problem)
 	}
-	if len(status.Problems) == 0 {
+	for _, warning := range status.Warnings {
+		p.say("Warning: %s", warning)
+	}
+	if len(status.Problems)+len(status.Warnings) == 0 {
 		p.say("All is well.")
 	}
 	for _, t := range status.Tables {

@@ -14,6 +14,7 @@ type Status struct {
 	CatalogUp bool       `json:"catalog_up"`
 	Format    uint32     `json:"data_format"`
 	Problems  []string   `json:"problems"`
+	Warnings  []string   `json:"warnings,omitzero"`
 	Notes     []string   `json:"notes,omitzero"`
 	Traffic   Traffic    `json:"traffic"`
 	Nodes     []Node     `json:"nodes"`
@@ -79,7 +80,7 @@ type Shard struct {
 // NewStatus describes the cluster. It takes only names and tables from the view.
 func NewStatus(view *topology.View, status *api.StatusReply) Status {
 	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Format: status.Format, Problems: status.Problems, Notes: status.Notes}
-	shown.Traffic = newTraffic(status.Nodes...)
+	shown.Warnings, shown.Traffic = status.Warnings, newTraffic(status.Nodes...)
 	shown.Backups, shown.Consumers = newProgress(status.Progress)
 	for _, n := range status.Nodes {
 		shown.Nodes = append(shown.Nodes, newNode(n))

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,7 @@ type Requests struct {
 	durations *prometheus.HistogramVec
 	errors    *prometheus.CounterVec
 	failures  prometheus.Counter
+	invalid   atomic.Uint64 // writes
 	byOp      [ops]prometheus.Histogram
 	// Times are counted from epoch, which reads only the monotonic clock.
 	epoch time.Time
@@ -115,6 +117,10 @@ func (t Timer) Stop(err *api.Error) {
 		return // It is counted where it is served.
 	case api.Error_OVERLOADED, api.Error_UNAVAILABLE, api.Error_NOT_CURRENT, api.Error_OUTCOME_UNKNOWN:
 		r.failures.Inc()
+	case api.Error_INVALID:
+		if t.op == write || t.op == transact {
+			r.invalid.Add(1)
+		}
 	default:
 	}
 	r.byOp[t.op].Observe((time.Since(r.epoch) - t.start).Seconds())
@@ -133,6 +139,7 @@ type totals struct {
 	at            time.Duration
 	reads, writes [len(bucketsMs)]uint64
 	failures      float64
+	invalid       uint64
 }
 
 // Traffic returns the rates since about its last call, or nil if there were no
@@ -149,13 +156,15 @@ func (r *Requests) Traffic() *api.Traffic {
 			Reads:             latencies(now.reads[:], last.reads[:], seconds),
 			Writes:            latencies(now.writes[:], last.writes[:], seconds),
 			FailuresPerSecond: float32((now.failures - last.failures) / seconds),
+
+			InvalidWritesPerSecond: float32(float64(now.invalid-last.invalid) / seconds),
 		}
 	}
 	return r.traffic
 }
 
 func (r *Requests) totals() totals {
-	t := totals{at: time.Since(r.epoch), failures: read(r.failures).GetCounter().GetValue()}
+	t := totals{at: time.Since(r.epoch), failures: read(r.failures).GetCounter().GetValue(), invalid: r.invalid.Load()}
 	for o, histogram := range r.byOp[:changes] {
 		sum, h := &t.reads, read(histogram).GetHistogram()
 		if op(o) == write || op(o) == transact {

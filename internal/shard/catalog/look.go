@@ -48,6 +48,7 @@ func (l *leader) status(r *shard.Request) {
 		l.confirm(r, func() {
 			status := found.census(l.machine.view).status(l.machine.view, true)
 			status.Progress = changefeed.AsOf(l.machine.view, l.machine.progress, l.term.ClusterTime())
+			status.Warnings = l.warnings.all(l.machine.view, l.roll.heard)
 			l.roll.time.addToStatus(status)
 			answer(r, &wire.CatalogReply{Status: status})
 		})

@@ -80,9 +80,11 @@ async function refresh() {
 
 function draw() {
   $('cluster').textContent = `cluster ${cluster.cluster}`;
-  const problems = cluster.problems;
-  const tone = cluster.shards.some(s => !s.leader) ? 'bad' : problems.length ? 'warn' : 'good';
-  drawHealth(tone, problems.length ? count(problems.length, 'problem') : 'All is well', problems);
+  const { problems, warnings = [] } = cluster;
+  const all = [...problems, ...warnings];
+  const tone = cluster.shards.some(s => !s.leader) ? 'bad' : all.length ? 'warn' : 'good';
+  const label = problems.length ? count(problems.length, 'problem') : count(warnings.length, 'warning');
+  drawHealth(tone, all.length ? label : 'All is well', all);
   drawTiles();
   drawNodes();
   drawGroups();

@@ -75,7 +75,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type CatalogRequest struct {
@@ -237,8 +237,10 @@ type AlterRequest struct {
 	// CONDITION_FAILED, with TABLE_CHANGED. Neither field is part of what a request id names, and this refusal is not kept,
 	// so the change may be worked out again and sent under the same id.
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Makes an index without first holding it against a sample of the records. It is no part of what a request id names.
+	SkipSample    bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlterRequest) Reset() {
@@ -507,6 +509,13 @@ func (x *AlterRequest) GetIfTableVersion() uint64 {
 		return x.IfTableVersion
 	}
 	return 0
+}
+
+func (x *AlterRequest) GetSkipSample() bool {
+	if x != nil {
+		return x.SkipSample
+	}
+	return false
 }
 
 type isAlterRequest_Change interface {
@@ -1288,6 +1297,139 @@ func (x *CreateIndex) GetMinShards() uint32 {
 	return 0
 }
 
+// IndexSample counts what an index would make of some records.
+type IndexSample struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records uint64                 `protobuf:"varint,1,opt,name=records,proto3" json:"records,omitempty"`
+	// About how many the table has.
+	TableRecords uint64 `protobuf:"varint,2,opt,name=table_records,json=tableRecords,proto3" json:"table_records,omitempty"`
+	// All of them were read.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The sample spans the order of the keys. Otherwise it has only the lowest keys of a shard.
+	Even    bool   `protobuf:"varint,4,opt,name=even,proto3" json:"even,omitempty"`
+	Entries uint64 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Of their keys and fields, for one replica, before compression.
+	EntryBytes uint64 `protobuf:"varint,6,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`
+	// The records that its types forbid.
+	Mistyped    uint64 `protobuf:"varint,7,opt,name=mistyped,proto3" json:"mistyped,omitempty"`
+	Unindexable uint64 `protobuf:"varint,8,opt,name=unindexable,proto3" json:"unindexable,omitempty"`
+	// The first of both kinds.
+	Misfits []*Unindexable `protobuf:"bytes,9,rep,name=misfits,proto3" json:"misfits,omitempty"`
+	// The entries of a unique index whose value an earlier record of the sample has too.
+	Duplicates uint64 `protobuf:"varint,10,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// Unless empty, why such a sample refuses the index.
+	Refusal       string `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexSample) Reset() {
+	*x = IndexSample{}
+	mi := &file_api_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSample) ProtoMessage() {}
+
+func (x *IndexSample) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSample.ProtoReflect.Descriptor instead.
+func (*IndexSample) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *IndexSample) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *IndexSample) GetTableRecords() uint64 {
+	if x != nil {
+		return x.TableRecords
+	}
+	return 0
+}
+
+func (x *IndexSample) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *IndexSample) GetEven() bool {
+	if x != nil {
+		return x.Even
+	}
+	return false
+}
+
+func (x *IndexSample) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *IndexSample) GetEntryBytes() uint64 {
+	if x != nil {
+		return x.EntryBytes
+	}
+	return 0
+}
+
+func (x *IndexSample) GetMistyped() uint64 {
+	if x != nil {
+		return x.Mistyped
+	}
+	return 0
+}
+
+func (x *IndexSample) GetUnindexable() uint64 {
+	if x != nil {
+		return x.Unindexable
+	}
+	return 0
+}
+
+func (x *IndexSample) GetMisfits() []*Unindexable {
+	if x != nil {
+		return x.Misfits
+	}
+	return nil
+}
+
+func (x *IndexSample) GetDuplicates() uint64 {
+	if x != nil {
+		return x.Duplicates
+	}
+	return 0
+}
+
+func (x *IndexSample) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type IndexName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1298,7 +1440,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1452,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1465,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexName) GetTable() string {
@@ -1352,7 +1494,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1506,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1519,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -1411,7 +1553,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1565,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1578,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -1469,7 +1611,7 @@ type IndexStatusReply struct {
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1623,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1636,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -1592,7 +1734,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1746,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1759,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -1678,7 +1820,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1832,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1845,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -1758,7 +1900,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1912,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1925,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -1848,7 +1990,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2002,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2015,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -1919,7 +2061,7 @@ type NewSecretRequest struct {
 
 func (x *NewSecretRequest) Reset() {
 	*x = NewSecretRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2073,7 @@ func (x *NewSecretRequest) String() string {
 func (*NewSecretRequest) ProtoMessage() {}
 
 func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2086,7 @@ func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretRequest.ProtoReflect.Descriptor instead.
 func (*NewSecretRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type NewSecretReply struct {
@@ -1959,7 +2101,7 @@ type NewSecretReply struct {
 
 func (x *NewSecretReply) Reset() {
 	*x = NewSecretReply{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2113,7 @@ func (x *NewSecretReply) String() string {
 func (*NewSecretReply) ProtoMessage() {}
 
 func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2126,7 @@ func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretReply.ProtoReflect.Descriptor instead.
 func (*NewSecretReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NewSecretReply) GetSecret() string {
@@ -2012,7 +2154,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2166,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2179,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -2068,7 +2210,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2222,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2235,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -2129,7 +2271,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2283,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2296,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -2194,7 +2336,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2348,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2361,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -2293,7 +2435,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2447,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2460,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type StatusReply struct {
@@ -2344,7 +2486,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2498,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2511,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -2464,7 +2606,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2618,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2631,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2586,7 +2728,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2740,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2753,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -2657,7 +2799,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2811,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2824,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -2719,7 +2861,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2873,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2886,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -2780,7 +2922,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2934,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2947,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -2850,7 +2992,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3004,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3017,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -2946,7 +3088,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3100,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3113,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -3003,7 +3145,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3157,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3170,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Risk) GetTable() string {
@@ -3071,7 +3213,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3225,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3238,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -3131,7 +3273,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd2\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xf3\n" +
 	"\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
@@ -3170,7 +3312,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fseen_version\x18\x1b \x01(\x04R\vseenVersion\x12\x18\n" +
 	"\astamped\x18s \x01(\bR\astamped\x12&\n" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
-	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersionB\b\n" +
+	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1f\n" +
+	"\vskip_sample\x18v \x01(\bR\n" +
+	"skipSampleB\b\n" +
 	"\x06change\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -3226,7 +3370,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\x12&\n" +
 	"\x0ecreated_shards\x18\x91\x01 \x01(\rR\rcreatedShards\x12\x1e\n" +
 	"\n" +
-	"min_shards\x18\x92\x01 \x01(\rR\tminShards\"7\n" +
+	"min_shards\x18\x92\x01 \x01(\rR\tminShards\"\xdf\x02\n" +
+	"\vIndexSample\x12\x18\n" +
+	"\arecords\x18\x01 \x01(\x04R\arecords\x12#\n" +
+	"\rtable_records\x18\x02 \x01(\x04R\ftableRecords\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x12\n" +
+	"\x04even\x18\x04 \x01(\bR\x04even\x12\x18\n" +
+	"\aentries\x18\x05 \x01(\x04R\aentries\x12\x1f\n" +
+	"\ventry_bytes\x18\x06 \x01(\x04R\n" +
+	"entryBytes\x12\x1a\n" +
+	"\bmistyped\x18\a \x01(\x04R\bmistyped\x12 \n" +
+	"\vunindexable\x18\b \x01(\x04R\vunindexable\x124\n" +
+	"\amisfits\x18\t \x03(\v2\x1a.ledgerline.v1.UnindexableR\amisfits\x12\x1e\n" +
+	"\n" +
+	"duplicates\x18\n" +
+	" \x01(\x04R\n" +
+	"duplicates\x12\x18\n" +
+	"\arefusal\x18\v \x01(\tR\arefusal\"7\n" +
 	"\tIndexName\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\"i\n" +
@@ -3381,11 +3541,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\x89\a\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xd0\a\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
-	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12@\n" +
+	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12E\n" +
+	"\vSampleIndex\x12\x1a.ledgerline.v1.CreateIndex\x1a\x1a.ledgerline.v1.IndexSample\x12@\n" +
 	"\fNoteProgress\x12\x17.ledgerline.v1.Progress\x1a\x17.ledgerline.v1.Progress\x12B\n" +
 	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12W\n" +
 	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
@@ -3410,7 +3571,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -3424,131 +3585,136 @@ var file_api_admin_proto_goTypes = []any{
 	(*SetExpiry)(nil),            // 9: ledgerline.v1.SetExpiry
 	(*Reshard)(nil),              // 10: ledgerline.v1.Reshard
 	(*CreateIndex)(nil),          // 11: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),            // 12: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 13: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 14: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 15: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 16: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 17: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 18: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 19: ledgerline.v1.RevocationLists
-	(*NewSecretRequest)(nil),     // 20: ledgerline.v1.NewSecretRequest
-	(*NewSecretReply)(nil),       // 21: ledgerline.v1.NewSecretReply
-	(*RevokeReply)(nil),          // 22: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 23: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 24: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 25: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 26: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 27: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 28: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 29: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 30: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 31: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 32: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 33: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 34: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 35: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 36: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 37: ledgerline.v1.APIKey
-	(*FieldType)(nil),            // 38: ledgerline.v1.FieldType
-	(*Label)(nil),                // 39: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 40: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 41: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 42: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 43: ledgerline.v1.Index
-	(*Spread)(nil),               // 44: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 45: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 46: ledgerline.v1.Progress
-	(*Node)(nil),                 // 47: ledgerline.v1.Node
-	(*Disk)(nil),                 // 48: ledgerline.v1.Disk
-	(*Shard)(nil),                // 49: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 50: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 51: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 52: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 53: ledgerline.v1.TopRequest
-	(*Delta)(nil),                // 54: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 55: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 56: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 57: ledgerline.v1.TopReply
+	(*IndexSample)(nil),          // 12: ledgerline.v1.IndexSample
+	(*IndexName)(nil),            // 13: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 14: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 15: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 16: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 17: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 18: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 19: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 20: ledgerline.v1.RevocationLists
+	(*NewSecretRequest)(nil),     // 21: ledgerline.v1.NewSecretRequest
+	(*NewSecretReply)(nil),       // 22: ledgerline.v1.NewSecretReply
+	(*RevokeReply)(nil),          // 23: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 24: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 25: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 26: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 27: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 28: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 29: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 30: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 31: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 32: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 33: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 34: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 35: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 36: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 37: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 38: ledgerline.v1.APIKey
+	(*FieldType)(nil),            // 39: ledgerline.v1.FieldType
+	(*Label)(nil),                // 40: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 41: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 42: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 43: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 44: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 45: ledgerline.v1.Index
+	(*Spread)(nil),               // 46: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 47: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 48: ledgerline.v1.Progress
+	(*Node)(nil),                 // 49: ledgerline.v1.Node
+	(*Disk)(nil),                 // 50: ledgerline.v1.Disk
+	(*Shard)(nil),                // 51: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 52: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 53: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 54: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 55: ledgerline.v1.TopRequest
+	(*Delta)(nil),                // 56: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 57: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 58: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 59: ledgerline.v1.TopReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
 	11, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	12, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	12, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	12, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	13, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	13, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	13, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	13, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	14, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
 	8,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
 	10, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
 	9,  // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
 	5,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
 	6,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
 	7,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
-	37, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	38, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	2,  // 13: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	38, // 14: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	39, // 15: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	39, // 14: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	40, // 15: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
 	11, // 16: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	40, // 17: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	41, // 18: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	39, // 19: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	40, // 20: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	40, // 21: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	12, // 22: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	42, // 23: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	12, // 24: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	43, // 25: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	44, // 26: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	45, // 27: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	18, // 28: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	45, // 29: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 30: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	25, // 31: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	28, // 32: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	33, // 33: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	15, // 34: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	46, // 35: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	47, // 36: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	48, // 37: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	31, // 38: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	30, // 39: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	29, // 40: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	32, // 41: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	32, // 42: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	49, // 43: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	50, // 44: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	35, // 45: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 46: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 47: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	12, // 48: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	46, // 49: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	16, // 50: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	51, // 51: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	26, // 52: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	34, // 53: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	52, // 54: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	19, // 55: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	20, // 56: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	23, // 57: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	53, // 58: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	54, // 59: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	14, // 60: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	15, // 61: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	46, // 62: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	17, // 63: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	55, // 64: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	27, // 65: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	36, // 66: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	56, // 67: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	22, // 68: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	21, // 69: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	24, // 70: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	57, // 71: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	59, // [59:72] is the sub-list for method output_type
-	46, // [46:59] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	41, // 17: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	42, // 18: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	40, // 19: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	41, // 20: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	41, // 21: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	13, // 22: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	43, // 23: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	44, // 24: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	13, // 25: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	45, // 26: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	46, // 27: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	47, // 28: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	19, // 29: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	47, // 30: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 31: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	26, // 32: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	29, // 33: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	34, // 34: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	16, // 35: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	48, // 36: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	49, // 37: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	50, // 38: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	32, // 39: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	31, // 40: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	30, // 41: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	33, // 42: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	33, // 43: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	51, // 44: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	52, // 45: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	36, // 46: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 47: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 48: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	13, // 49: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	11, // 50: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	48, // 51: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	17, // 52: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	53, // 53: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	27, // 54: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	35, // 55: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	54, // 56: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	20, // 57: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	21, // 58: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	24, // 59: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	55, // 60: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	56, // 61: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	15, // 62: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	16, // 63: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	12, // 64: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	48, // 65: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	18, // 66: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	57, // 67: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	28, // 68: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	37, // 69: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	58, // 70: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	23, // 71: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	22, // 72: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	25, // 73: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	59, // 74: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	61, // [61:75] is the sub-list for method output_type
+	47, // [47:61] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3587,14 +3753,14 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_EnableApiKey)(nil),
 	}
 	file_api_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Admin_Catalog_FullMethodName       = "/ledgerline.v1.Admin/Catalog"
 	Admin_Alter_FullMethodName         = "/ledgerline.v1.Admin/Alter"
 	Admin_IndexStatus_FullMethodName   = "/ledgerline.v1.Admin/IndexStatus"
+	Admin_SampleIndex_FullMethodName   = "/ledgerline.v1.Admin/SampleIndex"
 	Admin_NoteProgress_FullMethodName  = "/ledgerline.v1.Admin/NoteProgress"
 	Admin_Verify_FullMethodName        = "/ledgerline.v1.Admin/Verify"
 	Admin_CheckReplicas_FullMethodName = "/ledgerline.v1.Admin/CheckReplicas"
@@ -45,6 +46,8 @@ type AdminClient interface {
 	// Alter changes the catalog. Every change may safely be sent twice.
 	Alter(ctx context.Context, in *AlterRequest, opts ...grpc.CallOption) (*AlterReply, error)
 	IndexStatus(ctx context.Context, in *IndexName, opts ...grpc.CallOption) (*IndexStatusReply, error)
+	// SampleIndex says what an index would hold, from some of its table's records. It changes nothing.
+	SampleIndex(ctx context.Context, in *CreateIndex, opts ...grpc.CallOption) (*IndexSample, error)
 	// NoteProgress records how far a consumer or a backup is, for Status.
 	NoteProgress(ctx context.Context, in *Progress, opts ...grpc.CallOption) (*Progress, error)
 	// Verify compares a piece of one shard, of a table or of its index, with the other side.
@@ -101,6 +104,16 @@ func (c *adminClient) IndexStatus(ctx context.Context, in *IndexName, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IndexStatusReply)
 	err := c.cc.Invoke(ctx, Admin_IndexStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SampleIndex(ctx context.Context, in *CreateIndex, opts ...grpc.CallOption) (*IndexSample, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IndexSample)
+	err := c.cc.Invoke(ctx, Admin_SampleIndex_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +231,8 @@ type AdminServer interface {
 	// Alter changes the catalog. Every change may safely be sent twice.
 	Alter(context.Context, *AlterRequest) (*AlterReply, error)
 	IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error)
+	// SampleIndex says what an index would hold, from some of its table's records. It changes nothing.
+	SampleIndex(context.Context, *CreateIndex) (*IndexSample, error)
 	// NoteProgress records how far a consumer or a backup is, for Status.
 	NoteProgress(context.Context, *Progress) (*Progress, error)
 	// Verify compares a piece of one shard, of a table or of its index, with the other side.
@@ -258,6 +273,9 @@ func (UnimplementedAdminServer) Alter(context.Context, *AlterRequest) (*AlterRep
 }
 func (UnimplementedAdminServer) IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method IndexStatus not implemented")
+}
+func (UnimplementedAdminServer) SampleIndex(context.Context, *CreateIndex) (*IndexSample, error) {
+	return nil, status.Error(codes.Unimplemented, "method SampleIndex not implemented")
 }
 func (UnimplementedAdminServer) NoteProgress(context.Context, *Progress) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method NoteProgress not implemented")
@@ -360,6 +378,24 @@ func _Admin_IndexStatus_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).IndexStatus(ctx, req.(*IndexName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SampleIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateIndex)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SampleIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SampleIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SampleIndex(ctx, req.(*CreateIndex))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -562,6 +598,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "IndexStatus",
 			Handler:    _Admin_IndexStatus_Handler,
+		},
+		{
+			MethodName: "SampleIndex",
+			Handler:    _Admin_SampleIndex_Handler,
 		},
 		{
 			MethodName: "NoteProgress",

@@ -212,6 +212,15 @@ paths:
       summary: Spread a hot value over several shards
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeclareSpread"}}}}
       responses: *done
+  /v1/tables/{table}/indexes/{index}/sample:
+    parameters: *index
+    post:
+      operationId: sampleIndex
+      summary: Say what an index would hold, without making it
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SampleIndex"}}}}
+      responses:
+        "200": {description: The sample, content: {application/json: {schema: {$ref: "#/components/schemas/Sample"}}}}
+        default: *error
   /v1/tables/{table}/indexes/{index}/duplicates:
     parameters: *index
     post:
@@ -558,6 +567,9 @@ components:
           # written more often than it is read. See journal/indexes/one-hop-login.md and journal/indexes/marks-or-checks.md.
           check_on_read: *flag
           shards: *shards
+        # skip_sample makes the index even if a sample of the records does not fit it, and saves at most a few seconds. It is off since a
+        # wrong type refuses writes for good. Turn it on if those records are meant to stay out. See journal/indexes/samples.md.
+        skip_sample: *flag
         request_id: *request_id
         seen_version: *seen_version
         retry: *retry
@@ -714,7 +726,30 @@ components:
         failure: {type: string}
         duplicate_count: {type: integer, description: "How many values were shared when the build failed."}
         duplicates: &duplicates {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
-        unindexable: {type: array, items: {type: object, required: [key, reason], properties: {key: *key, reason: {type: string}}}}
+        unindexable: &unindexable {type: array, items: {type: object, required: [key, reason], properties: {key: *key, reason: {type: string}}}}
+    SampleIndex:
+      type: object
+      additionalProperties: false
+      required: [partition]
+      properties:
+        <<: *definition
+        timeout_ms: *count
+    Sample:
+      type: object
+      required: [records, table_records, whole, even, entries, estimated_entries, estimated_bytes, mistyped, unindexable, duplicates, misfits]
+      properties:
+        records: {type: integer, description: How many were read.}
+        table_records: {type: integer, description: About how many the table has.}
+        whole: {type: boolean, description: All were read.}
+        even: {type: boolean, description: "The sample spans the order of the keys, and has not only the lowest."}
+        entries: {type: integer}
+        estimated_entries: {type: integer, description: For the whole table.}
+        estimated_bytes: {type: integer, description: "For the whole table and one replica, before compression."}
+        mistyped: {type: integer}
+        unindexable: {type: integer}
+        duplicates: {type: integer, description: The unique values that another record of the sample has too.}
+        misfits: *unindexable
+        refusal: {type: string, description: "Why such a sample refuses the index, if it does."}
     Duplicates:
       type: object
       required: [duplicates, lag_ms]

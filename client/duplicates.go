@@ -44,7 +44,7 @@ func (x Index) withEntries(ctx context.Context, read func(Index) error) (err err
 	create := &api.CreateIndex{Name: twin.fullName(), Definition: status.Index.Definition.CloneVT()}
 	def := create.Definition
 	def.Unique, def.Include, def.IncludeAll = false, nil, false
-	change := &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}
+	change := &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}, SkipSample: true}
 	if _, err := x.table.client.Alter(ctx, change); err != nil {
 		return err
 	}

@@ -65,17 +65,37 @@ type IndexSpec struct {
 	CheckOnRead bool
 	// Shards is how many it begins with, and the fewest that it is given automatically. With 0, the cluster chooses.
 	Shards int
+	// SkipSample makes the index even if a sample of the records does not fit it, or cannot be read. It saves at most a few seconds.
+	// It is off since a wrong type refuses writes for good. Turn it on if the records that do not fit are meant to stay out. See
+	// journal/indexes/samples.md.
+	SkipSample bool
 }
 
 // Create starts to build the index, and returns once every shard of the table knows of it. Writes go on during the
-// build, and queries get [ErrIndexNotReady]. It succeeds if the same index exists.
+// build, and queries get [ErrIndexNotReady]. It succeeds if the same index exists, and is [ErrInvalid]
+// if a sample of the records does not fit a new one.
 func (x Index) Create(ctx context.Context, spec IndexSpec) error {
 	definition, err := spec.definition()
 	if err != nil {
 		return err
 	}
-	_, err = x.table.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: x.fullName(), Definition: definition}}})
+	create := &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: x.fullName(), Definition: definition}}
+	_, err = x.table.client.Alter(ctx, &api.AlterRequest{Change: create, SkipSample: spec.SkipSample})
 	return err
+}
+
+// Sample says what such an index would hold, from up to 100,000 of the table's records. It changes nothing, and may take 20 s.
+func (x Index) Sample(ctx context.Context, spec IndexSpec) (*api.IndexSample, error) {
+	definition, err := spec.definition()
+	if err != nil {
+		return nil, err
+	}
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(x.table.client.config.Timeout, alterTimeout))
+		defer cancel()
+	}
+	return askFor(ctx, x.table.client, api.AdminClient.SampleIndex, &api.CreateIndex{Name: x.fullName(), Definition: definition})
 }
 
 func (spec IndexSpec) definition() (*api.IndexDefinition, error) {

@@ -108,13 +108,7 @@ func (d dynamoBackend) BatchWrite(ctx context.Context, req *api.BatchWriteReques
 	return d.batchWrite(ctx, req, nil)
 }
 
-// Size asks in the node's own name, since the status is shared by all callers, and each sees only its table's part.
-func (d dynamoBackend) Size(t *api.Table) *tablesize.Size {
-	return d.server.tableSizes.Of(t.Id, time.Now, func() ([]*api.Table, []*api.ShardStatus) {
-		status, _ := d.server.catalogStatus(d.server.life)
-		return d.server.backend.Load().Gateway.View().Tables(), status.GetShards()
-	})
-}
+func (d dynamoBackend) Size(t *api.Table) *tablesize.Size { return d.server.tableSize(t) }
 
 func (d dynamoBackend) Cluster() uint64 { return d.server.Transport.Identity().Cluster }
 

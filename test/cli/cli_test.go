@@ -57,7 +57,7 @@ func TestCommands(t *testing.T) {
 	for name, scenario := range map[string]func(shell){
 		"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable,
 		"transfer": transfer, "killedImport": killedImport, "importOnAFullDisk": importOnAFullDisk,
-		"messages": messages, "reshard": reshard, "lists": lists, "sparse": sparse,
+		"messages": messages, "reshard": reshard, "lists": lists, "sparse": sparse, "samples": samples,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newShell(t, cluster)) })
 	}

@@ -321,6 +321,15 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(ledgerline.Error, once.wait_until_ready, 60)
         self.assertEqual([found["keys"] for found in once.duplicates()], [[{"id": 1}, {"id": 2}]])
 
+    def test_an_index_that_the_records_do_not_fit_is_refused(self) -> None:
+        self.table.load([{"id": i, "at": i} for i in range(3)])
+        by_at, types = self.table.index("by_at"), [{"field": "at", "kind": "text"}]
+        self.assertEqual(by_at.sample(["at"])["estimated_entries"], 3)
+        self.assertEqual(by_at.sample(["at"], types=types)["mistyped"], 3)
+        self.assertRaisesRegex(ledgerline.Invalid, "3 of 3", by_at.create, ["at"], types=types, shards=1)
+        by_at.create(["at"], types=types, shards=1, skip_sample=True)
+        by_at.wait_until_ready(60)
+
     def test_unique_lookup(self) -> None:
         by_email = self.table.index("by_email")
         by_email.create(["email"], unique=True, case_insensitive=True, shards=2)

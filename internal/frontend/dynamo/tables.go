@@ -243,7 +243,8 @@ func (r *updateTableRequest) planIndex(u *tableUpdate, t table, spec indexSpec, 
 			return invalidValues("Cannot change the type of the attribute %s, which is %s", defined.name, defined.typeName)
 		}
 	}
-	u.index, u.set = &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}, append(u.set, labels...)
+	// DynamoDB makes an index whatever the items hold, and leaves out those that do not fit.
+	u.index, u.set = &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}, SkipSample: true}, append(u.set, labels...)
 	return nil
 }
 

@@ -50,6 +50,10 @@ func (r refusing) IndexStatus(context.Context, *api.IndexName) (*api.IndexStatus
 	return nil, r.err
 }
 
+func (r refusing) SampleIndex(context.Context, *api.CreateIndex) (*api.IndexSample, error) {
+	return nil, r.err
+}
+
 // FuzzEveryPath holds that every path answers any body in JSON, and never takes it for a fault of the node.
 func FuzzEveryPath(f *testing.F) {
 	for _, body := range []string{

@@ -34,6 +34,7 @@ type Backend interface {
 	Catalog(context.Context) (*api.Delta, error)
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
 	IndexStatus(context.Context, *api.IndexName) (*api.IndexStatusReply, error)
+	SampleIndex(context.Context, *api.CreateIndex) (*api.IndexSample, error)
 	Status(context.Context, *api.StatusRequest) (*api.StatusReply, error)
 	Top(context.Context, *api.TopRequest) (*api.TopReply, error)
 }
@@ -88,6 +89,7 @@ func Routes(backend Backend, t limits.Turns) map[string]http.HandlerFunc {
 		index + "/reshard": {"POST": endpoint(t, alterTimeout, s.reshard)},
 		index + "/pause":   {"POST": endpoint(t, alterTimeout, s.pauseBuild)},
 		index + "/resume":  {"POST": endpoint(t, alterTimeout, s.resumeBuild)},
+		index + "/sample":  {"POST": endpoint(t, alterTimeout, s.sampleIndex)},
 		index + "/spread":  {"POST": endpoint(t, alterTimeout, s.spread)},
 	} {
 		routes[path] = handler.ServeHTTP

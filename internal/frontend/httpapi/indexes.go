@@ -11,6 +11,12 @@ import (
 type indexBody struct {
 	change
 	describe.Definition
+	SkipSample bool `json:"skip_sample"`
+}
+
+type sampleBody struct {
+	common
+	describe.Definition
 }
 
 type indexesReply struct {
@@ -46,11 +52,20 @@ func (s server) createIndex(ctx context.Context, t target, b indexBody) (describ
 	if err != nil {
 		return describe.Index{}, err
 	}
-	create := &api.CreateIndex{Name: t.indexName(), Definition: def}
-	if _, err := s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+	create := &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: t.indexName(), Definition: def}}
+	if _, err := s.alter(ctx, b.change, &api.AlterRequest{Change: create, SkipSample: b.SkipSample}); err != nil {
 		return describe.Index{}, err
 	}
 	return created(s.getIndex(ctx, t, b.common))
+}
+
+func (s server) sampleIndex(ctx context.Context, t target, b sampleBody) (describe.Sample, error) {
+	def, err := definition(b.Definition)
+	if err != nil {
+		return describe.Sample{}, err
+	}
+	sample, err := s.backend.SampleIndex(ctx, &api.CreateIndex{Name: t.indexName(), Definition: def})
+	return describe.NewSample(sample), err
 }
 
 func (s server) getIndex(ctx context.Context, t target, _ common) (describe.Index, error) {

@@ -253,6 +253,7 @@ class AsyncTable(_Source, TableCalls):
 
 class AsyncIndex(_Source, IndexCalls):
     create = _awaited(IndexCalls._create)
+    sample = _awaited(IndexCalls._sample)
     wait_until_ready = _awaited(IndexCalls._wait_until_ready)
     lookup = _awaited(IndexCalls._lookup)
     duplicates = _awaited(IndexCalls._duplicates)

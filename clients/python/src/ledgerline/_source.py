@@ -178,8 +178,12 @@ class IndexCalls(SourceCalls):
         case_insensitive: bool = False,
         types: Sequence[Fields] | None = None,
         shards: int | None = None,
+        # skip_sample makes the index even if a sample of the records does not fit it, and saves at most a few seconds.
+        # It is off since a wrong type refuses writes for good. Turn it on if the records that do not fit are meant to
+        # stay out. See journal/indexes/samples.md.
+        skip_sample: bool = False,
     ) -> Steps[None]:
-        """Starts the build, and returns at once.
+        """Starts the build, and returns at once. Raises Invalid if a sample of the records does not fit the index.
 
         Each names a partition field that holds a list or a set. A record then has an entry for each distinct element.
         With totals, it keeps a count for each value, and the sums of those fields. An empty list keeps only counts.
@@ -198,7 +202,12 @@ class IndexCalls(SourceCalls):
             case_insensitive=case_insensitive,
             types=types,
             shards=shards,
+            skip_sample=skip_sample or None,
         )
+
+    def _sample(self, partition: Sequence[str], **definition: Any) -> Steps[dict[str, Any]]:
+        """Returns what an index with these arguments of create would hold, by a sample. It makes nothing."""
+        return (yield from self._client._read("POST", self._path + "/sample", partition=partition, **definition))
 
     def _wait_until_ready(self, timeout: float = float("inf")) -> Steps[None]:
         """Raises IndexNotReady if the time is up, or with the records at fault if the build fails."""
@@ -223,7 +232,9 @@ class IndexCalls(SourceCalls):
             return (yield from self._scan_duplicates())
         twin = IndexCalls(self._client, None, self._path + ".duplicates")
         kept = ("partition", "each", "where", "types", "case_insensitive", "plain_names", "shards")
-        yield from self._client._alter("PUT", twin._path, **{name: status.get(name) for name in kept})
+        definition = {name: status.get(name) for name in kept}
+        # Records that its types leave out would refuse the twin too.
+        yield from self._client._alter("PUT", twin._path, **definition, skip_sample=bool(status.get("types")) or None)
         try:
             yield from twin._wait_until_ready()
             found = yield from twin._scan_duplicates()

@@ -191,7 +191,7 @@ func (t *randomTable) build(ctx context.Context, def *api.IndexDefinition) (*his
 	t.indexes = append(t.indexes, x)
 	t.mu.Unlock()
 	sent := w.now()
-	if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: x}}); err != nil {
+	if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: x}, SkipSample: true}); err != nil {
 		return nil, fmt.Errorf("create index %s of %s: %w", x.Name.Index, t.Name, err)
 	}
 	built, err := w.AwaitBuild(ctx, x.Name)

@@ -175,7 +175,7 @@ func (w *Workload) build(run context.Context, rng *rand.Rand, create *api.Create
 	w.recorder.Index(*x)
 	w.Note("create index %s", x.Name)
 	w.building.Store(x)
-	if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+	if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}, SkipSample: mayFail}); err != nil {
 		return fmt.Errorf("create index %s: %w", x.Name, err)
 	}
 	switch rng.IntN(8) {

@@ -1,0 +1,93 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/frontend/sample"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.IndexSample, error) {
+	b, _, err := a.authorize(ctx, req.GetName().GetTable(), api.Grant_READ)
+	if err != nil {
+		return nil, err
+	}
+	table, err := a.currentTable(ctx, b, req.GetName().GetTable())
+	if err != nil {
+		return nil, err
+	}
+	if err := schema.CheckIndex(table, req); err != nil {
+		return nil, err
+	}
+	if err := schema.CheckNewIndex(req.Definition); err != nil && !req.Definition.PlainNames {
+		return nil, err
+	}
+	budget := sample.Thorough
+	if deadline, ok := ctx.Deadline(); ok {
+		budget.Time = min(budget.Time, time.Until(deadline)/2) // A smaller sample is better than none.
+	}
+	taken, err := a.takeSample(ctx, b, table, req.Definition, budget)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := sample.Refusal(taken); refusal != nil {
+		taken.Refusal = refusal.Message
+	}
+	return limits.ReserveReply(ctx, taken)
+}
+
+// checkSample refuses a new index that its table's records do not fit. Whatever else is wrong with it is left to
+// the catalog, which knows whether this is a repeated try.
+func (a admin) checkSample(ctx context.Context, b *Backend, create *api.CreateIndex) error {
+	if create == nil || create.RestoredFrom != "" {
+		return nil
+	}
+	table, err := a.currentTable(ctx, b, create.GetName().GetTable())
+	if errors.Is(err, &api.Error{Code: api.Error_NOT_FOUND}) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	old := topology.IndexNamed(table, create.Name.Index)
+	isNew := old == nil || old.State == api.Index_FAILED
+	if wellFormed := schema.CheckIndex(table, create) == nil; !wellFormed || !isNew || table.Restoring || table.Dropping {
+		return nil
+	}
+	taken, err := a.takeSample(ctx, b, table, create.Definition, sample.Quick)
+	if e, ok := errors.AsType[*api.Error](err); ok {
+		const text = "the index was not made, since no sample of the table could be read (--skip-sample or \"skip_sample\" goes on without one): %s"
+		return api.Errorf(e.Code, text, e.Message)
+	} else if err != nil {
+		return err
+	}
+	if refusal := sample.Refusal(taken); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// currentTable asks the catalog, since this node may not have heard of a table or an index that was just made or dropped.
+func (a admin) currentTable(ctx context.Context, b *Backend, name string) (*api.Table, error) {
+	delta, err := a.Catalog(ctx, &api.CatalogRequest{Fresh: true})
+	if err != nil {
+		return nil, err
+	}
+	view := b.Host.View().Reset(delta)
+	if table := view.TableNamed(name); table != nil {
+		return table, nil
+	}
+	return nil, view.NoTable(name)
+}
+
+func (a admin) takeSample(ctx context.Context, b *Backend, t *api.Table, def *api.IndexDefinition, budget sample.Budget) (*api.IndexSample, error) {
+	from := sample.Source{Table: t, Scan: b.Gateway.Scan, Now: time.Now}
+	if size := a.tableSize(t); size != nil {
+		from.Records = size.Records
+	}
+	return sample.Take(ctx, from, def, budget)
+}

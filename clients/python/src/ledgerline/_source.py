@@ -205,9 +205,11 @@ class IndexCalls(SourceCalls):
             skip_sample=skip_sample or None,
         )
 
-    def _sample(self, partition: Sequence[str], **definition: Any) -> Steps[dict[str, Any]]:
+    def _sample(self, /, partition: Sequence[str], **definition: Any) -> Steps[dict[str, Any]]:
         """Returns what an index with these arguments of create would hold, by a sample. It makes nothing."""
-        return (yield from self._client._read("POST", self._path + "/sample", partition=partition, **definition))
+        path = self._path + "/sample"
+        sample: dict[str, Any] = yield from self._client._read("POST", path, partition=partition, **definition)
+        return sample
 
     def _wait_until_ready(self, timeout: float = float("inf")) -> Steps[None]:
         """Raises IndexNotReady if the time is up, or with the records at fault if the build fails."""

@@ -74,3 +74,6 @@ func (l *Lane) SetLoad(load Load) {
 	l.tickJobs(passed)
 	l.dropEndedReads()
 }
+
+// Deserted reports whether the lane has next to no clients.
+func (l *Lane) Deserted() bool { return l.open < noClients }

@@ -73,6 +73,8 @@ type Engine struct {
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
 	serving atomic.Bool
+	// noClients is nil until HurryWhile.
+	noClients atomic.Pointer[func() bool]
 	// flushing is held throughout a flush.
 	flushing sync.Mutex
 	// stale says that a flush is due, because commits have waited long or the disk is filling up.

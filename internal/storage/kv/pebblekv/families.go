@@ -52,6 +52,13 @@ func (fs *families) place(f family) (at int, found bool) {
 	return slices.BinarySearchFunc(fs.large, f, func(a, b family) int { return bytes.Compare(a[:], b[:]) })
 }
 
+func (fs *families) isLarge(f family) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	_, found := fs.place(f)
+	return found
+}
+
 // endOfTable is a pebble.SpanPolicyFunc. It returns the start of the next large family, or nil if there is none.
 func (fs *families) endOfTable(firstKey []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	fs.mu.Lock()

@@ -31,13 +31,8 @@ func (e *Engine) flushIf(due func() bool) error {
 		return nil
 	}
 	e.stale.Store(false)
-	f := &flush{engine: e}
-	for _, runs := range e.buffers.freeze() {
-		if err := f.writeSpace(runs); err != nil {
-			return errors.Join(err, f.endTable())
-		}
-	}
-	if err := f.endTable(); err != nil {
+	f, err := e.writeSpaces(e.buffers.freeze())
+	if err != nil {
 		return err
 	}
 	if len(f.paths) > 0 {
@@ -58,6 +53,17 @@ type flush struct {
 	table  *sstable.Writer // nil between tables
 	// bytes is about how much the table has been given.
 	bytes int
+	// parted gives each large family tables of its own (hurry.go).
+	parted bool
+}
+
+func (f *flush) write(spaces [][]*run) error {
+	for _, runs := range spaces {
+		if err := f.writeSpace(runs); err != nil {
+			return errors.Join(err, f.endTable())
+		}
+	}
+	return f.endTable()
 }
 
 // writeSpace puts deleted ranges in the same tables as the keys that were set in them later. To Pebble all that one
@@ -67,7 +73,7 @@ func (f *flush) writeSpace(runs []*run) error {
 	var it runIterator
 	for it.begin(runs, nil, false); it.valid(); it.next() {
 		key, value := it.key(), it.value()
-		if f.bytes >= maxFlushTableBytes {
+		if f.bytes >= maxFlushTableBytes || f.endsFamily(key) {
 			var before []keyRange
 			before, cleared = splitAt(cleared, key)
 			if err := errors.Join(f.clear(before), f.endTable()); err != nil {

@@ -24,7 +24,7 @@ const (
 )
 
 func (e *Engine) restBetweenSlices() time.Duration {
-	if !e.serving.Load() {
+	if !e.serving.Load() || e.hurries() {
 		return 0
 	}
 	// A flush should be over before the next is due, so each quarter of the way there counts like a sublevel.

@@ -26,7 +26,8 @@ func FromJSON(text []byte) (Doc, error) {
 		} else if first.Kind() != '{' {
 			return nil, errors.New("want a JSON object")
 		}
-		return p.fields(make(Doc, 0, min(len(text), MaxBytes)))
+		// Small fields take more room in a document than as JSON.
+		return p.fields(make(Doc, 0, min(len(text)+len(text)/8, MaxBytes)))
 	})
 	if err != nil {
 		return nil, err

@@ -95,6 +95,9 @@ func OpenJSON(input io.Reader, format Format, file string, at Position) (Source,
 
 // Check reads a source to its end, and returns what would stop an import of it.
 func Check(items Source) error {
+	if plain, ok := items.(*plainLines); ok {
+		plain.onlyChecked = true
+	}
 	for {
 		if _, err := items.next(); errors.Is(err, io.EOF) {
 			return nil

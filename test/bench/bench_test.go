@@ -92,3 +92,23 @@ func TestNeighbourRunsTheMixBesideLargePuts(t *testing.T) {
 		t.Errorf("it made %d runs", len(r.Runs))
 	}
 }
+
+func TestPartsShareALoadAsByARestoreAndKeepFewOrders(t *testing.T) {
+	t.Parallel()
+	flags := small + " --timeout 5s --tracked-orders 100 --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
+	dir := t.TempDir()
+	together := func(line string) string {
+		var paths [3]string
+		var wg sync.WaitGroup
+		for i := range paths {
+			wg.Go(func() {
+				paths[i] = bench(t, fmt.Sprintf("%s --part %d/3 --state %s/%[2]d%[4]s", line, i+1, dir, flags))
+			})
+		}
+		wg.Wait()
+		return strings.Join(paths[:], " ")
+	}
+	together("load --restore-load")
+	bench(t, "load --restore-load --part 2/3"+flags)
+	expectRight(t, bench(t, "merge "+together(fmt.Sprint("steady --loaded --start-at ", time.Now().Unix()+10))))
+}

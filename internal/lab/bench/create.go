@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
@@ -10,14 +9,12 @@ import (
 
 // create makes the tables and their indexes. With --restore-load it also fills them.
 func (c *Cluster) create(ctx context.Context) error {
-	switch {
-	case !c.RestoreLoad:
+	if !c.RestoreLoad {
 		return c.shop.Create(ctx, c.Layout)
-	case c.Part.Count > 1:
-		return errors.New("--restore-load has one loader: use it with `bench load`, and then give the parts --loaded")
 	}
 	began := time.Now()
-	if err := c.shop.Restore(ctx, c.client, c.Layout, quillmart.NewData(c.Size, c.Seed)); err != nil {
+	log := func(step string) { c.logf("seed %d: after %.0f s, %s", c.Seed, time.Since(began).Seconds(), step) }
+	if err := c.shop.Restore(ctx, c.client, c.Layout, quillmart.NewData(c.Size, c.Seed), c.Part, log); err != nil {
 		return err
 	}
 	total, took := c.Size.Accounts+c.Size.Orders, time.Since(began).Seconds()

@@ -37,7 +37,9 @@ type Options struct {
 	JSON        string         `json:"-"`
 	Profiles    string         `json:"-"`
 
-	GeneratorCPUs int `json:"generator_cpus,omitempty"`
+	GeneratorCPUs int    `json:"generator_cpus,omitempty"`
+	TrackedOrders int64  `json:"-"`
+	State         string `json:"-"`
 }
 
 // Defaults returns the settings of docs/workloads.md.
@@ -45,7 +47,7 @@ func Defaults() Options {
 	return Options{
 		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole, Clients: 64,
 		Duration: 30 * time.Second, Warmup: 3 * time.Second, Timeout: 5 * time.Second, MaxInFlight: 30_000, Audit: true,
-		GeneratorCPUs: defaultGeneratorCPUs(len(affinity.Usable())),
+		GeneratorCPUs: defaultGeneratorCPUs(len(affinity.Usable())), TrackedOrders: 20_000_000,
 	}
 }
 
@@ -76,6 +78,10 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	// --unchanged spares each part reading every open order, which is 5 GB among 100 million records. It is off since after any
 	// run the generator would take right answers for wrong ones. Turn it on straight after "bench load". See journal/cluster/scale.md.
 	f.BoolVar(&o.Unchanged, "unchanged", o.Unchanged, "with --loaded: no run has followed the load, so read nothing first")
+	// --state spares later runs the same reading. It is off since a run without it in between makes the file wrong, and right answers
+	// are then taken for wrong ones. Turn it on for every run on large data. See journal/storage/sorted-tables.md.
+	f.StringVar(&o.State, "state", o.State, "save what this part knows to a file at the end, and with --loaded go on from that")
+	f.Int64Var(&o.TrackedOrders, "tracked-orders", o.TrackedOrders, "keep only about so many loaded orders in memory, at 40 bytes each; the others stay open")
 	f.BoolVar(&o.Audit, "audit", o.Audit, "compare the indexes with the tables at the end")
 
 	f.Var(&o.Part, "part", "this generator's share of the data and the rate; all parts need the same --seed and --start-at")
@@ -103,6 +109,8 @@ func (o *Options) settle() error {
 		return errors.New("rates must be above zero")
 	case o.Unchanged && !o.Loaded:
 		return errors.New("--unchanged needs --loaded")
+	case o.TrackedOrders < 1:
+		return errors.New("--tracked-orders must be 1 or more")
 	case o.Clients < 1:
 		return errors.New("--clients must be 1 or more")
 	case o.Size.Accounts < o.Part.Count:

@@ -73,7 +73,7 @@ func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\
 // The measured traffic goes through the clients, if there are any, and the load teaches them nothing.
 func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...traffic.Store) error {
 	r.generator = traffic.New(store, quillmart.NewData(r.Size, r.Seed), r.Part, r.MaxInFlight)
-	if len(clients) > 0 {
+	if r.generator.TrackedOrders = r.TrackedOrders; len(clients) > 0 {
 		r.generator.Clients = clients
 	}
 	r.byStatus = r.Mix[report.StatusList] > 0
@@ -83,10 +83,16 @@ func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...tr
 	if err := r.load(ctx); err != nil {
 		return err
 	}
+	if err := r.forgetState(); err != nil {
+		return err
+	}
 	return r.keepToOwnCPUs()
 }
 
 func (r *Runner) load(ctx context.Context) error {
+	if found, err := r.recallState(); found || err != nil {
+		return err
+	}
 	began := time.Now()
 	if r.Loaded && !r.Unchanged {
 		defer func() { r.logf("seed %d: read the open orders in %.1f s", r.Seed, time.Since(began).Seconds()) }()
@@ -107,6 +113,7 @@ func (r *Runner) load(ctx context.Context) error {
 
 // Finish audits the store, and prints and saves the result.
 func (r *Runner) Finish(ctx context.Context, result *report.Result, out io.Writer) error {
+	unsaved := r.saveState()
 	var err error
 	if r.Audit {
 		began := time.Now()
@@ -121,11 +128,13 @@ func (r *Runner) Finish(ctx context.Context, result *report.Result, out io.Write
 	if err != nil {
 		err = fmt.Errorf("the audit did not finish: %w", err)
 	}
-	return cmp.Or(publish(result, out, r.JSON, r.Part.Count > 1), err)
+	return cmp.Or(publish(result, out, r.JSON, r.Part.Count > 1), err, unsaved)
 }
 
 func (r *Runner) audit(ctx context.Context, result *report.Result) error {
-	if !r.sharesAudit {
+	// Parts with so many orders cannot each scan them all. `bench merge` joins the tallies only of single runs.
+	large := r.generator.Oracle.Settles() && r.Part.Count > 1 && len(result.Series) > 0 && len(result.Runs) == 0
+	if !r.sharesAudit && !large {
 		err := r.generator.Audit(ctx, r.byStatus)
 		result.Audited = err == nil
 		return err
@@ -133,7 +142,7 @@ func (r *Runner) audit(ctx context.Context, result *report.Result) error {
 	// The parts end their load together. Their last writes then have a timeout to end in, and the indexes follow.
 	const catchUp = 5 * time.Second
 	sleepUntil(ctx, time.Now().Add(r.Timeout+catchUp))
-	tally, err := r.generator.Tally(ctx, time.Unix(result.Start, 0), r.Duration)
+	tally, err := r.generator.Tally(ctx, time.Unix(result.Start, 0), r.Duration, r.sharesAudit || r.byStatus)
 	if err == nil {
 		result.Tally = tally
 		r.logf("this part has done its share of the audit; `bench merge` of all parts gives the verdict")

@@ -83,6 +83,9 @@ type Oracle struct {
 	books    []book
 	watchAll bool
 	loadedBy Time
+	// settledAfter is below the ids of all settled orders, or 0 if there are none.
+	settledAfter int64
+
 	accounts []account
 	active   quillmart.Zipf
 	lastID   atomic.Int64

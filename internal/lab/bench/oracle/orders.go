@@ -41,6 +41,15 @@ type book struct {
 	// What left the front was closed by this time, or else is in unsure.
 	forgotten Time
 	unsure    map[int64]bool
+	// So many orders are settled, and all have lower ids than settledBefore (settled.go).
+	settled, settledBefore int64
+}
+
+func (b *book) noteUnsure(id int64) {
+	if b.unsure == nil {
+		b.unsure = map[int64]bool{}
+	}
+	b.unsure[id] = true
 }
 
 // search returns the position of the first entry with at least this id. Most that are looked for are
@@ -75,10 +84,8 @@ func (b *book) trim(now Time) {
 	}
 	for ; b.oldest > 0; b.entries, b.oldest = b.entries[1:], b.oldest-1 {
 		switch e := b.entries[0]; {
-		case e.unsure && b.unsure == nil:
-			b.unsure = map[int64]bool{e.id: true}
 		case e.unsure:
-			b.unsure[e.id] = true
+			b.noteUnsure(e.id)
 		case e.closed > now.Add(-memory):
 			return
 		default:
@@ -106,7 +113,7 @@ func (o *Oracle) WatchAll() { o.watchAll = true }
 // HasOrder tells of an order that is in the store, if it is this part's and open.
 // Tell of each merchant's in order of age, and follow with LoadedBy.
 func (o *Oracle) HasOrder(order quillmart.Order) {
-	if order.Open && o.part.Owns(order.ID) {
+	if order.Open && o.part.Owns(order.ID) && !o.IsSettled(order.Merchant, order.ID) {
 		b := &o.books[order.Merchant]
 		b.Lock()
 		defer b.Unlock()
@@ -189,11 +196,15 @@ func (o *Oracle) EndClose(order quillmart.Order, outcome Outcome, now Time) {
 	})
 }
 
-// AnyOpen returns one of a merchant's open orders, if it finds one.
+// AnyOpen returns one of a merchant's open orders, if it finds one. A settled one may be another's.
 func (o *Oracle) AnyOpen(merchant int64, random uint64) (quillmart.Order, bool) {
 	b := &o.books[merchant]
 	b.Lock()
 	defer b.Unlock()
+	// Otherwise updates would keep to few records, and find them in memory.
+	if b.settled > 0 && int64(random>>32)%(b.settled+int64(len(b.entries))) < b.settled {
+		return o.anySettled(random)
+	}
 	if e := b.pick(0, random); e != nil {
 		return o.data.NewOrder(e.id, merchant), true
 	}

@@ -45,6 +45,7 @@ func (o *Oracle) CheckPage(l Listing, page *quillmart.Page) {
 			}
 		}
 	}
+	var settled int64
 	for r := range page.Rows {
 		id := page.Rows[r].ID
 		checkAbsent(id)
@@ -54,12 +55,17 @@ func (o *Oracle) CheckPage(l Listing, page *quillmart.Page) {
 				o.Wrong(ClosedListed, "order %d of merchant %d, closed or refused %v before the send", id, l.Merchant, l.Sent.Sub(closed))
 			}
 			i--
+		case o.IsSettled(l.Merchant, id):
+			settled++
 		case l.Merchant != quillmart.AnyMerchant && o.part.Owns(id) && b.forgotten < l.Sent && !b.unsure[id]:
 			o.Wrong(ClosedListed, "order %d of merchant %d was closed long ago, or never made", id, l.Merchant)
 		}
 	}
 	if len(page.Rows) < quillmart.PageRows {
 		checkAbsent(0)
+		if settled < b.settled && l.Until == 0 && o.loadedBy < due {
+			o.Wrong(OpenMissing, "a last page of merchant %d has %d of its %d settled orders", l.Merchant, settled, b.settled)
+		}
 	}
 }
 
@@ -115,7 +121,7 @@ func (o *Oracle) Differing(merchant int64, one, other []int64) []int64 {
 	})
 }
 
-// OpenOrders returns, in order, a merchant's orders that are surely open.
+// OpenOrders returns, in order, a merchant's orders that are surely open, but for the settled ones.
 func (o *Oracle) OpenOrders(merchant int64) (ids []int64) {
 	b := &o.books[merchant]
 	b.Lock()

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -32,14 +33,28 @@ func (g *Generator) Load(ctx context.Context, progress func(done, total int64)) 
 // NoteLoaded takes the store to have this part's records as they are first written.
 func (g *Generator) NoteLoaded() {
 	g.Oracle.LoadedBy(g.now())
+	g.settle()
 	for id := g.Part.After(0); id <= g.Data.Orders; id += g.Part.Count {
 		g.Oracle.HasOrder(g.Data.Order(id))
 	}
 }
 
+func (g *Generator) settle() {
+	if g.TrackedOrders > 0 {
+		g.Oracle.Settle(g.TrackedOrders)
+	}
+}
+
+// Recall is Resume from what the last run's oracle has saved.
+func (g *Generator) Recall(saved io.Reader) error {
+	g.Oracle.LoadedBy(g.now())
+	return g.Oracle.Recall(saved)
+}
+
 // Resume learns this part's records from a store that earlier runs have loaded and changed.
 func (g *Generator) Resume(ctx context.Context) error {
 	g.Oracle.LoadedBy(g.now())
+	g.settle()
 	var accounts int64
 	err := g.Store.EachAccount(ctx, func(a quillmart.Account) {
 		g.Oracle.HasAccount(a)
@@ -124,7 +139,11 @@ func (g *Generator) auditOrders(ctx context.Context, byStatus bool) error {
 	}
 	err = g.eachMerchant(ctx, func(ctx context.Context, merchant int64) error {
 		slices.Sort(open[merchant])
-		if ids := g.Oracle.Differing(merchant, open[merchant], g.Oracle.OpenOrders(merchant)); len(ids) > 0 {
+		tracked := slices.DeleteFunc(slices.Clone(open[merchant]), func(id int64) bool { return g.Oracle.IsSettled(merchant, id) })
+		if has, loaded := int64(len(open[merchant])-len(tracked)), g.Oracle.SettledOf(merchant); has != loaded {
+			g.Oracle.Wrong(oracle.LostWrite, "merchant %d has %d of its %d settled orders", merchant, has, loaded)
+		}
+		if ids := g.Oracle.Differing(merchant, tracked, g.Oracle.OpenOrders(merchant)); len(ids) > 0 {
 			g.Oracle.Wrong(oracle.LostWrite, "%d orders of merchant %d are not as written, such as %d", len(ids), merchant, ids[0])
 		}
 		return g.auditListing(ctx, merchant, open[merchant])

@@ -45,6 +45,8 @@ type Generator struct {
 	Oracle *oracle.Oracle
 	// MaxInFlight bounds the workers.
 	MaxInFlight int
+	// TrackedOrders, unless 0, bounds the loaded orders that the oracle keeps in memory.
+	TrackedOrders int64
 
 	epoch time.Time
 	runs  uint64

@@ -19,28 +19,35 @@ type SharedStore interface {
 	EachOrderOf(ctx context.Context, share quillmart.Part, visit func(quillmart.Order)) error
 }
 
-// Tally is this part's share of an audit that covers the index by status. It reads only its share of the orders, so
+// Tally is this part's share of an audit, which may cover the index by status. It reads only its share of the orders, so
 // the verdict on those takes the tallies of all parts. No part may be writing, and the indexes must have caught up.
 //
 // Every part must give the same start and length of the run, by which they divide its new orders.
-func (g *Generator) Tally(ctx context.Context, start time.Time, length time.Duration) (*oracle.Tally, error) {
+func (g *Generator) Tally(ctx context.Context, start time.Time, length time.Duration, byStatus bool) (*oracle.Tally, error) {
 	store, ok := g.Store.(SharedStore)
 	if !ok {
 		return nil, errors.New("the parts cannot share an audit of this store")
 	}
-	t := &tallier{Generator: g, store: store, total: oracle.Tally{Parts: []quillmart.Part{g.Part}}}
+	t := &tallier{Generator: g, store: store, byStatus: byStatus, total: oracle.Tally{Parts: []quillmart.Part{g.Part}}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.auditAccounts(ctx) })
 	group.Go(func() error { return t.tallyTable(ctx) })
 	group.Go(func() error { return g.eachMerchant(ctx, t.tallyWritten) })
 	group.Go(func() error { return g.eachMerchant(ctx, t.tallyListing) })
-	group.Go(func() error { return t.tallyStatuses(ctx, g.periods(start, length)) })
-	return &t.total, group.Wait()
+	if byStatus {
+		group.Go(func() error { return t.tallyStatuses(ctx, g.periods(start, length)) })
+	}
+	for o := range g.Oracle.AllSettled {
+		t.subtract(&t.total.Written, o.ID, o.Merchant)
+	}
+	err := group.Wait()
+	return &t.total, err
 }
 
 type tallier struct {
 	*Generator
-	store SharedStore
+	store    SharedStore
+	byStatus bool
 
 	mu    sync.Mutex
 	total oracle.Tally
@@ -64,7 +71,9 @@ func (t *tallier) tallyTable(ctx context.Context) error {
 	return t.store.EachOrderOf(ctx, t.Part, func(o quillmart.Order) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.total.ByStatus.Add(o.ID, statusValue(o))
+		if t.byStatus {
+			t.total.ByStatus.Add(o.ID, statusValue(o))
+		}
 		if o.Open {
 			t.total.Written.Add(o.ID, o.Merchant)
 			t.total.ByMerchant.Add(o.ID, o.Merchant)

@@ -150,7 +150,7 @@ func TestPartsThatShareAnAuditFindItsVerdictTogether(t *testing.T) {
 				if total.Complete() {
 					t.Errorf("the tally is complete without part %v", g.Part)
 				}
-				tally, err := g.Tally(t.Context(), start, 3*time.Second)
+				tally, err := g.Tally(t.Context(), start, 3*time.Second, true)
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -100,10 +100,7 @@ type lastChange struct {
 func (p *pass) eachFile(ctx context.Context, kind archive.Kind, use useRows) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(p.workers)
-	for _, f := range p.files {
-		if f.Kind != kind {
-			continue
-		}
+	for _, f := range interleaved(slices.DeleteFunc(slices.Clone(p.files), func(f archive.File) bool { return f.Kind != kind }), p.workers) {
 		workers.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -185,4 +182,17 @@ func (p *pass) emitChanged(ctx context.Context) error {
 	}
 	emit(records)
 	return workers.Wait()
+}
+
+// interleaved orders files for some workers. A backup reads DefaultWorkers shards at a time, so neighbouring files come from so
+// few, and more workers would only queue at them. Those take other stretches of the list. Each stays in order, and so do a shard's keys.
+func interleaved(files []archive.File, workers int) (ordered []archive.File) {
+	stretches := (workers + DefaultWorkers - 1) / DefaultWorkers
+	length := (len(files) + stretches - 1) / stretches
+	for first := range length {
+		for at := first; at < len(files); at += length {
+			ordered = append(ordered, files[at])
+		}
+	}
+	return ordered
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,9 @@ type RestoreOptions struct {
 	Resuming func(at time.Time)
 }
 
+// RestoreWorkers is the default of RestoreOptions.Workers. Each mostly waits for the cluster, and holds about 20 MB.
+func RestoreWorkers() int { return min(max(4*runtime.GOMAXPROCS(0), DefaultWorkers), 3*DefaultWorkers) }
+
 // Restored says what a restore has done.
 type Restored struct {
 	At     time.Time `json:"at"`
@@ -82,7 +86,7 @@ type restore struct {
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
 // an index that was still being built at the moment has failed.
 func Restore(ctx context.Context, c *client.Client, s store.Store, options RestoreOptions) (Restored, error) {
-	options.Workers = cmp.Or(options.Workers, DefaultWorkers)
+	options.Workers = cmp.Or(options.Workers, RestoreWorkers())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	if options.Progress == nil {
 		options.Progress = func(string, int64, int64) {}

@@ -31,7 +31,7 @@ exits once they serve. None serves before every file has been checked. Run again
 	flags.StringSliceVar(&options.Tables, "table", nil, "restore only these tables")
 	flags.StringVar(&options.As, "as", "", "another name for the one table")
 	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")
-	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many files are loaded at a time")
+	flags.IntVar(&options.Workers, "workers", backup.RestoreWorkers(), "how many files are loaded at a time")
 	flags.BoolVar(&options.ResumeExpiry, "resume-expiry", false,
 		"have records expire as they did, which deletes those that have come due since")
 	flags.StringVar((*string)(&options.Definitions), "definitions", "",

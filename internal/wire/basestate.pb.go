@@ -2692,7 +2692,7 @@ type Load struct {
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Before data format 6, a Row for each: the encoded key, and the Document.
 	Records []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	// A kv.Table of the shard's rows as they are stored. It fits only if the command's LSN is the version that it gives them.
+	// A kv.PackedTable of the shard's rows as they are stored. It fits only if the command's LSN is the version that it gives them.
 	Table   []byte  `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
 	Version api.LSN `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// How many of its records are new, and a key that none is above.

@@ -120,3 +120,61 @@ func TestLoadsOutlastCrashesSplitsAndLateTries(t *testing.T) {
 		t.Error("no table was split")
 	}
 }
+
+// Two loads that each took a record for new would count it twice.
+func TestLoadsOfOneShardOverlapOnlyIfTheirKeysLieApart(t *testing.T) {
+	t.Parallel()
+	const loads, rows = 24, 10
+	w := plainWorld(t, 1, func(s *settings) {
+		s.aim, s.networkDelay, s.diskDelay = aimAt(3), time.Millisecond, 20*time.Millisecond
+	})
+	create := &api.CreateTable{Name: offlineTable, Key: []string{"id"}, Origin: &api.Origin{From: topology.OfflineOrigin}, Shards: 1}
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, nil)
+	w.await("the table", func() bool { return w.altering == 0 && w.view.Version >= w.altered })
+	w.sleep(time.Second)
+	c, shard, ids := w.newClient("loader"), w.view.TableNamed(offlineTable).Ranges[0].Shard, map[int64]bool{}
+	c.timeout = 10 * time.Second
+	loadAll := func(idOf func(load, row int64) int64, spoiled func() bool) time.Duration {
+		began, left := w.now, loads
+		for load := range int64(loads) {
+			req, bad := &api.LoadRequest{}, spoiled()
+			for row := range int64(rows) {
+				id := idOf(load, row)
+				ids[id], req.Records = ids[id] || !bad, append(req.Records, record.Doc{}.With("id", record.Int(id)))
+			}
+			if bad {
+				req.Records[rows/2] = record.Doc{}.With("no_key", record.Int(0))
+			}
+			c.call(shard, &wire.Request{Op: &wire.Request_Load{Load: req}}, func(_ history.Call, _ *wire.Reply, err error) {
+				if left--; bad != (err != nil) {
+					t.Errorf("a load that is spoiled (%v) ends with %v", bad, err)
+				}
+			})
+		}
+		w.await("the loads", func() bool { return left == 0 })
+		return w.now - began
+	}
+	sound, some := func() bool { return false }, func() bool { return w.chance(20) }
+	apart := loadAll(func(load, row int64) int64 { return load*rows + row }, sound)
+	interwoven := loadAll(func(load, row int64) int64 { return 1000 + row*loads + load }, sound)
+	if apart > interwoven*2/3 {
+		t.Errorf("loads that lie apart took %v, and others %v", apart, interwoven)
+	}
+	for round := range int64(10) {
+		base := 2000 * (round + 1)
+		loadAll(func(load, row int64) int64 { return base + load*rows*2/3 + row }, some)
+		loadAll(func(load, row int64) int64 { // Only their first and last keys lie apart.
+			if row == 0 || row == rows-1 {
+				return base + 1000 + load*rows + row
+			}
+			return base + 1500 + row
+		}, some)
+	}
+	w.sleep(2 * time.Second)
+	maps.DeleteFunc(ids, func(_ int64, loaded bool) bool { return !loaded })
+	for _, report := range w.reports() {
+		if report.Shard == shard && int(report.Base.GetRows()) != len(ids) {
+			t.Errorf("the shard counts %d records of %d", report.Base.GetRows(), len(ids))
+		}
+	}
+}

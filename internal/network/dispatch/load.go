@@ -26,7 +26,7 @@ const (
 	// A node refuses a message with many more fields than this.
 	maxLoadRecords = 4096
 	// One load calls on so many shards at a time.
-	loadedShards = 32
+	loadedShards = 128
 )
 
 // Load is records for a table that does not serve yet. Of those with one key the last counts.
@@ -59,17 +59,62 @@ func (d *Dispatcher) Load(ctx context.Context, load Load) (left [][]byte, _ erro
 	if err != nil {
 		return load.Records, err
 	}
+	return sendAll(shards, loadedShards, func(rows []loadRow) ([][]byte, error) { return d.loadShard(ctx, load, inKeyOrder(rows)) })
+}
+
+func (d *Dispatcher) loadShard(ctx context.Context, load Load, rows []loadRow) (left [][]byte, err error) {
+	// A try that comes late must not undo a later load. So each replaces only what was there before the first was sent.
+	var through api.LSN
+	if load.Replaces {
+		var reply *api.WriteReply
+		reply, err = d.sendLoad(ctx, spanOf(rows), &api.LoadRequest{Table: load.Table})
+		through = reply.GetVersion()
+	}
+	if err != nil {
+		left = docsOf(rows)
+	} else {
+		left, err = sendAll(commandsOf(rows), api.LoadsAtOnce, func(rows []loadRow) ([][]byte, error) {
+			req := &api.LoadRequest{Table: load.Table, Records: docsOf(rows), ReplacesThrough: through}
+			reply, err := d.sendLoad(ctx, spanOf(rows), req)
+			if err != nil {
+				return docsOf(rows), err
+			} else if load.Loaded != nil {
+				load.Loaded(reply.GetToken(), rows[0].doc)
+			}
+			return nil, nil
+		})
+	}
+	if load.Records = left; errors.Is(err, errResharded) {
+		return d.Load(ctx, load)
+	}
+	return left, err
+}
+
+// commandsOf cuts a shard's rows into requests.
+func commandsOf(rows []loadRow) (commands [][]loadRow) {
+	for len(rows) > 0 {
+		n := 0
+		for size := 0; n < min(len(rows), maxLoadRecords) && size < loadBytes; n++ {
+			size += len(rows[n].doc)
+		}
+		commands, rows = append(commands, rows[:n]), rows[n:]
+	}
+	return commands
+}
+
+// sendAll sends groups of rows in turn, so many at a time. After the first failure it only gathers the records that are left.
+func sendAll(groups [][]loadRow, atOnce int, send func([]loadRow) (left [][]byte, _ error)) (left [][]byte, err error) {
 	var mu sync.Mutex
 	var calls errgroup.Group
-	calls.SetLimit(loadedShards)
-	for _, rows := range shards {
+	calls.SetLimit(atOnce)
+	for _, rows := range groups {
 		calls.Go(func() error {
 			mu.Lock()
 			failure := err
 			mu.Unlock()
 			var unsent [][]byte
 			if failure == nil {
-				unsent, failure = d.loadShard(ctx, load, inKeyOrder(rows))
+				unsent, failure = send(rows)
 			} else {
 				unsent = docsOf(rows)
 			}
@@ -81,34 +126,6 @@ func (d *Dispatcher) Load(ctx context.Context, load Load) (left [][]byte, _ erro
 	}
 	_ = calls.Wait() // None fails.
 	return left, err
-}
-
-func (d *Dispatcher) loadShard(ctx context.Context, load Load, rows []loadRow) (left [][]byte, err error) {
-	// A try that comes late must not undo a later load. So each replaces only what was there before the first was sent.
-	var through api.LSN
-	if load.Replaces {
-		var reply *api.WriteReply
-		reply, err = d.sendLoad(ctx, spanOf(rows), &api.LoadRequest{Table: load.Table})
-		through = reply.GetVersion()
-	}
-	for len(rows) > 0 && err == nil {
-		n := 0
-		for size := 0; n < min(len(rows), maxLoadRecords) && size < loadBytes; n++ {
-			size += len(rows[n].doc)
-		}
-		var reply *api.WriteReply
-		reply, err = d.sendLoad(ctx, spanOf(rows[:n]), &api.LoadRequest{Table: load.Table, Records: docsOf(rows[:n]), ReplacesThrough: through})
-		if err != nil {
-			break
-		} else if load.Loaded != nil {
-			load.Loaded(reply.GetToken(), rows[0].doc)
-		}
-		rows = rows[n:]
-	}
-	if load.Records = docsOf(rows); errors.Is(err, errResharded) {
-		return d.Load(ctx, load)
-	}
-	return load.Records, err
 }
 
 // CheckLoaded returns INVALID if a table that does not serve yet has lost the load of a token. The partition is that of one of its records.

@@ -7,7 +7,9 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -31,11 +33,34 @@ func isClients(req *shard.Request) bool {
 	return false
 }
 
-// loader serves a shard's loads one at a time, since each table rests on the records that the last one has left.
+// loader serves a shard's loads. Each table rests on the records that the shard had between its first key and its last.
+// So a few may be under way together, as long as those ranges lie apart. Each expects the LSN after that of the one before.
 type loader struct {
 	leader *leader
-	// The first is under way. Open requests bound them.
-	waiting []*shard.Request
+	// Open requests bound the waiting. The running are in the order of their LSNs.
+	waiting, running []*loading
+	// queued says that the lane has been asked for a turn.
+	queued bool
+	// astray says that a load has not taken its LSN. The others that are running will then miss theirs, so no more begin.
+	astray bool
+}
+
+// loading is one request.
+type loading struct {
+	*shard.Request
+	// keys is where its first and its last record say that all lie, or nil if they may lie anywhere.
+	keys *keySpan
+
+	// These are of its present attempt.
+	table          *loadTable
+	made, proposed bool
+	release        func()
+}
+
+type keySpan struct{ first, last []byte }
+
+func (s *keySpan) overlaps(t *keySpan) bool {
+	return s == nil || t == nil || bytes.Compare(s.first, t.last) <= 0 && bytes.Compare(t.first, s.last) <= 0
 }
 
 func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
@@ -48,57 +73,96 @@ func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
 				ld.reply(req)
 			}
 		})
-	} else if ld.waiting = append(ld.waiting, req); len(ld.waiting) == 1 {
-		ld.queue()
+		return
 	}
+	// A record that is not sound has no key, and is refused with its table.
+	first, _ := l.prepared.CheckLoaded(op.Records[0])
+	last, _ := l.prepared.CheckLoaded(op.Records[len(op.Records)-1])
+	ld.waiting = append(ld.waiting, &loading{Request: req, keys: &keySpan{first, last}})
+	ld.queue()
+}
+
+func (ld *loader) mayBegin() bool {
+	ld.waiting = slices.DeleteFunc(ld.waiting, (*loading).Answered)
+	ld.astray = ld.astray && len(ld.running) > 0
+	overlaps := func(other *loading) bool { return other.keys.overlaps(ld.waiting[0].keys) }
+	return len(ld.waiting) > 0 && len(ld.running) < api.LoadsAtOnce && !ld.astray && !slices.ContainsFunc(ld.running, overlaps)
 }
 
 // queue takes the lane's spare time, since other tables may be in use.
 func (ld *loader) queue() {
-	ld.leader.term.Schedule(cause.Bulk, ld.waiting[0], func(finish func()) {
-		ld.load(ld.waiting[0], func() {
-			ld.waiting = slices.DeleteFunc(ld.waiting, (*shard.Request).Answered)
-			if finish(); len(ld.waiting) > 0 {
-				ld.queue()
-			}
-		})
+	if ld.queued || !ld.mayBegin() {
+		return
+	}
+	ld.queued = true
+	next := ld.waiting[0]
+	ld.leader.term.Schedule(cause.Bulk, next.Request, func(finish func()) {
+		if ld.queued = false; ld.mayBegin() && ld.waiting[0] == next {
+			ld.begin(fifo.Pop(&ld.waiting), finish)
+		} else {
+			finish()
+		}
+		ld.queue()
 	})
 }
 
-// load leaves the request unanswered if the shard has changed under its table, and it then gets another turn.
-func (ld *loader) load(req *shard.Request, done func()) {
-	l, op := ld.leader, req.GetLoad()
-	if err := ld.refusal(); err != nil || req.Answered() {
-		req.Fail(err)
-		done()
+func (ld *loader) begin(g *loading, finish func()) {
+	l, op := ld.leader, g.GetLoad()
+	if err := ld.refusal(); err != nil {
+		g.Fail(err)
+		finish()
 		return
 	}
-	release, charged := req.ReserveBeyond(l.term, min(loadCopies*op.SizeVT(), maxCharge))
+	release, charged := g.ReserveBeyond(l.term, min(loadCopies*op.SizeVT(), maxCharge))
 	if !charged {
-		done()
+		finish()
 		return
 	}
 	t := &loadTable{
-		LoadRequest: op, shard: l.id, prepared: l.prepared, firstHash: l.firstHash, lastHash: l.lastHash, lastKey: l.state.LastKey,
+		LoadRequest: op, shard: l.id, prepared: l.prepared, firstHash: l.firstHash, lastHash: l.lastHash, lastKey: l.state.LastKey, within: g.keys,
 		patchBytes: l.options.PatchBytes, asRows: !l.hasFormat6(), command: &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline},
 	}
-	if !t.asRows {
-		t.command.Version = l.nextLSN()
+	if t.version = l.nextLSN(); len(ld.running) > 0 {
+		t.version = ld.running[len(ld.running)-1].table.version + 1
 	}
+	g.table, g.made, g.proposed, g.release = t, false, false, func() { release(); finish() }
+	ld.running = append(ld.running, g)
 	l.term.ReadAside(t.make, func() {
-		if err := cmp.Or(t.refusal, ld.refusal()); err != nil {
-			req.Fail(err)
-			release()
-			done()
+		g.made = true
+		ld.proposeMade()
+	})
+}
+
+// proposeMade keeps the order of the LSNs, whichever table is made first.
+func (ld *loader) proposeMade() {
+	for {
+		at := slices.IndexFunc(ld.running, func(g *loading) bool { return !g.proposed })
+		if at < 0 || !ld.running[at].made {
 			return
 		}
-		l.propose(&wire.BaseCommand{Load: t.command}, func(applied any) {
-			if release(); applied.(bool) {
-				ld.reply(req)
-			}
-			done()
-		})
-	})
+		g := ld.running[at]
+		if err := cmp.Or(g.table.refusal, ld.refusal()); err != nil {
+			g.Fail(err)
+			ld.end(g, false)
+		} else if g.table.strays {
+			g.keys = nil
+			ld.end(g, false)
+		} else {
+			g.proposed = true
+			ld.leader.propose(&wire.BaseCommand{Load: g.table.command}, func(applied any) { ld.end(g, applied.(bool)) })
+		}
+	}
+}
+
+// end gives a request another turn unless it has been applied or refused, as when the shard has changed under its table.
+func (ld *loader) end(g *loading, applied bool) {
+	ld.running = slices.DeleteFunc(ld.running, func(other *loading) bool { return other == g })
+	if g.release(); applied {
+		ld.reply(g.Request)
+	} else {
+		g.table, ld.astray, ld.waiting = nil, true, slices.Insert(ld.waiting, 0, g)
+	}
+	ld.queue()
 }
 
 func (ld *loader) refusal() *api.Error {
@@ -134,7 +198,7 @@ func (m *machine) loadRecords(load *wire.Load) bool {
 	if m.state.Dirty != nil {
 		defer m.logDirtyRows()()
 	}
-	m.space.Ingest(load.Table)
+	kv.PackedTable(load.Table).Unpack(m.space.Ingest)
 	if m.state.Rows += load.Added; m.beyondAll(load.LastKey) {
 		m.state.LastKey = bytes.Clone(load.LastKey)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -19,11 +20,16 @@ type loadTable struct {
 	firstHash, lastHash uint64
 	lastKey             []byte
 	patchBytes          int
+	version             api.LSN
+	// within, unless nil, is all that it may touch.
+	within *keySpan
 	// asRows says that the cluster's data format has no tables.
 	asRows bool
 
 	command *wire.Load
 	refusal *api.Error
+	// strays says that it has no command, since some key is not within its bounds.
+	strays bool
 }
 
 type loadedRow struct{ key, doc []byte }
@@ -43,7 +49,12 @@ func (t *loadTable) make(space kv.Reader) {
 	}
 	slices.SortStableFunc(rows, func(a, b loadedRow) int { return bytes.Compare(a.key, b.key) })
 	rows = slices.CompactFunc(rows, func(a, b loadedRow) bool { return bytes.Equal(a.key, b.key) })
+	if w := t.within; w != nil && (!bytes.Equal(w.first, rows[0].key) || !bytes.Equal(w.last, rows[len(rows)-1].key)) {
+		t.strays = true
+		return
+	}
 	if !t.asRows {
+		t.command.Version = t.version
 		t.addRows(space, rows)
 		return
 	}
@@ -60,7 +71,9 @@ func (t *loadTable) addRows(space kv.Reader, rows []loadedRow) {
 	for _, row := range rows {
 		size += len(row.key) + len(row.doc) + rowOverhead
 	}
-	table := make(kv.Table, 0, size)
+	buffer := bufpool.Pool.Get(size)
+	defer bufpool.Pool.Put(buffer)
+	table := kv.Table(*buffer)[:0]
 	var key, value []byte
 	var locals []*wire.Row
 	for _, row := range rows {
@@ -80,7 +93,7 @@ func (t *loadTable) addRows(space kv.Reader, rows []loadedRow) {
 	for _, row := range locals {
 		table = table.With(row.Key, row.Value)
 	}
-	t.command.Table, t.command.LastKey = table, rows[len(rows)-1].key
+	t.command.Table, t.command.LastKey = table.Pack(), rows[len(rows)-1].key
 }
 
 // allVacant reports whether one look shows that none of some sorted rows has a record. A backup's files are in key

@@ -3,6 +3,8 @@ package liveness
 import (
 	"math"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // A frozen leader stops its shards until it is missed, and that takes a few heartbeats.
@@ -55,6 +57,15 @@ func (m *Monitor) CheckSilence(now time.Duration) {
 	}
 }
 
+// Reported says that another node has missed a peer. That is a second opinion, so no earlier gap excuses the peer any more.
+// Otherwise an election would wait for the voter that has seen the longest gaps, which is the slowest.
+func (m *Monitor) Reported(node api.NodeID, now time.Duration) {
+	if i, ok := m.find(node); ok {
+		m.peers[i].reportedUntil = now + m.silence
+		m.CheckSilence(now)
+	}
+}
+
 func (m *Monitor) noteGap(gap, now time.Duration) {
 	m.longestGap, m.longestGapAt = max(m.recentGap(now), min(gap, m.silence)), now
 }
@@ -67,6 +78,9 @@ func (m *Monitor) recentGap(now time.Duration) time.Duration {
 func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
 	if !p.fast {
 		return m.silence
+	}
+	if now < p.reportedUntil {
+		return m.silence / fastSilenceOneIn
 	}
 	return min(max(m.silence/fastSilenceOneIn, 2*m.recentGap(now)), m.silence)
 }

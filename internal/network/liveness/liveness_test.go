@@ -194,3 +194,21 @@ func TestAFastClockDoesNotMakeANodeSickBesideRestingPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondOpinionEndsThePatienceThatGapsHaveEarned(t *testing.T) {
+	n, beat := newNode(), &wire.PeerHeartbeat{Run: 1, Fast: true, Hearing: true}
+	n.live(Interval, beat)
+	n.live(3*Interval, nil)
+	n.live(Interval, beat)
+	n.Reported(2, n.now)
+	if n.live(DefaultSilence, beat); n.peers[2].Down {
+		t.Fatal("a peer that is heard is down by another's word")
+	}
+	if n.live(Interval, nil); n.peers[2].Down {
+		t.Fatal("the gap has earned no patience")
+	}
+	n.Reported(2, n.now)
+	if n.CheckSilence(n.now + secondLookAfter); !n.peers[2].Down {
+		t.Error("a silent peer that another has missed is not down")
+	}
+}

@@ -24,7 +24,8 @@ type patient struct {
 	ward           *ward
 	id             api.NodeID
 	delay, sync    time.Duration
-	starved        time.Duration
+	starved, late  time.Duration
+	swamped        bool
 	losses, stolen int64
 	cpuShare       float64
 	// skew is added to its clock, which no other knows.
@@ -52,7 +53,7 @@ func newWard(size int) *ward {
 
 func (w *ward) after(d time.Duration, f func()) { w.events[w.now+d] = append(w.events[w.now+d], f) }
 
-func (p *patient) Changed(api.NodeID, Peer) {}
+func (p *patient) Changed(node api.NodeID, peer Peer) { p.ward.nodes[node-1].swamped = peer.Swamped }
 
 func (p *patient) Retransmissions() int64 { return 1 + p.losses }
 
@@ -85,6 +86,7 @@ func (w *ward) run(d time.Duration) (sick []api.NodeID) {
 		for _, p := range w.nodes {
 			p.NoteWrites()
 			p.NoteWakeUp(step + p.starved)
+			p.NoteLaneDelay(step+p.late, w.now+p.skew)
 			p.Tick(w.now + p.skew)
 			if p.Sick() && !slices.Contains(sick, p.id) {
 				sick = append(sick, p.id)
@@ -114,7 +116,9 @@ func TestOnlyTheSlowNodeIsSickAndOnlyForAWhile(t *testing.T) {
 			w.expect(t, 5*time.Second)
 			ail(w.nodes[1], 40*time.Millisecond)
 			w.expect(t, 1200*time.Millisecond, 2)
-			w.expect(t, 10*time.Second, 2)
+			if w.expect(t, 10*time.Second, 2); w.nodes[1].swamped {
+				t.Error("its lanes keep up, and yet its peers would not wait for its hand-overs")
+			}
 			ail(w.nodes[1], -40*time.Millisecond)
 			w.run(rest)
 			w.expect(t, Interval, 2)
@@ -129,9 +133,32 @@ func TestANodeThatWaitsOnlyForItsOwnWorkIsNotSick(t *testing.T) {
 	w.run(time.Second)
 	busy := w.nodes[1]
 	busy.cpuShare, busy.starved, busy.delay = 0.9, 5*time.Millisecond, 10*time.Millisecond
+	busy.late = 50 * time.Millisecond
 	w.expect(t, 10*time.Second)
 	busy.delay += 40 * time.Millisecond
 	w.expect(t, 2*time.Second, 2)
+}
+
+func TestANodeWhoseLanesStayLateIsSickWithinFourTicks(t *testing.T) {
+	const tick, late = Interval / 2, 50 * time.Millisecond
+	w := newWard(3)
+	w.run(time.Second)
+	slow := w.nodes[1]
+	for _, stalled := range [][]*patient{{slow}, w.nodes} { // For a moment, and then all together for long.
+		for _, p := range stalled {
+			p.late = late
+		}
+		w.expect(t, time.Duration(len(stalled)*len(stalled))*3*tick)
+		for _, p := range stalled {
+			p.late = 0
+		}
+		w.expect(t, 30*time.Second)
+	}
+	slow.late = late
+	w.expect(t, 4*tick, 2)
+	if w.run(2 * tick); !slow.swamped {
+		t.Error("its peers would wait for its hand-overs")
+	}
 }
 
 func TestASlownessThatAllShareAndASingleStallAreNoSickness(t *testing.T) {

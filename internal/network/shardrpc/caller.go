@@ -183,7 +183,7 @@ func (c cluster) Health(node api.NodeID) router.Health {
 	switch peer := c.Peer(node); {
 	case peer.Down:
 		return router.Down
-	case peer.Suspect:
+	case peer.Suspect, peer.Swamped:
 		return router.Suspect
 	case peer.Watched:
 		return router.Up

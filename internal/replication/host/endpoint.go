@@ -113,12 +113,13 @@ func (p *endpoint) Peer(node api.NodeID) liveness.Peer {
 func (p *endpoint) Missed(node api.NodeID) { p.host.Missed(node) }
 
 func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) {
-	changed := peer.Down != p.peers[node].Down || peer.Suspect != p.peers[node].Suspect
+	was := p.peers[node]
+	changed := peer.Down != was.Down || peer.Suspect != was.Suspect
 	p.peers[node] = peer
 	if !peer.Watched && !peer.Suspect {
 		delete(p.peers, node)
 	}
-	if changed {
+	if changed || peer.Swamped != was.Swamped {
 		p.caller.HealthChanged(node)
 	}
 	return changed && peer.Down

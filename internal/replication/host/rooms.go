@@ -56,6 +56,16 @@ func (w *worker) tickRoom() {
 	}
 }
 
+// medianLaneDelay is not raised by one lane with a hot shard, which is no fault of the node.
+func (h *Host) medianLaneDelay() time.Duration {
+	delays := make([]time.Duration, 0, 16)
+	for _, w := range h.workers {
+		delays = append(delays, w.lane.Delay())
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
 // tickRooms gathers what the next heartbeats are to say.
 func (c *control) tickRooms() {
 	h, now := c.host, c.Now()

@@ -7,7 +7,7 @@
 //   - One that must go, as when its node stops, goes to the first voter in [Order].
 //   - One on a sick node goes to the first voter that has room for its load.
 //   - One on a late lane goes to the first that also is far less late, a few at a time.
-//   - Any other goes to its preferred leader, a few at a time, if that has room and is no later than this lane.
+//   - Any other goes to its preferred leader, a few at a time, if that has room and is not much later than this lane.
 //
 // So when no voter has room, nothing moves. A lane that has given load away takes what it kept for its capacity, and
 // has no more room than that for a while. That keeps leaders from going to and fro.

@@ -15,6 +15,8 @@ const (
 	farTooLate = 25 * time.Millisecond
 	// A late lane gives only to one whose delay is less by this factor. So a delay that all share moves nothing.
 	lessLateBy = 3
+	// A shard returns to its preferred leader unless that is later by this factor. On a noisy host any lane is often the latest.
+	laterBy = 2
 
 	// A node that has just returned is busy applying its logs. It gets no leadership that could stay where it is for the first
 	// of these times. Then its busy shards come in so many steps, since the lanes that have them know nothing of each other.
@@ -128,7 +130,7 @@ func (l *Lane) fits(load Load, v Voter) bool {
 
 // awaitReturn counts a tick in which a shard could go to its preferred leader, and reports whether its turn has come.
 func (l *Lane) awaitReturn(s Shard, v Voter) bool {
-	if s.Load > 0 && l.signs.Load >= busyLoad && v.Delay > l.usualDelay {
+	if s.Load > 0 && l.signs.Load >= busyLoad && v.Delay > laterBy*l.usualDelay {
 		return false
 	}
 	*s.Waited += shard.TickInterval

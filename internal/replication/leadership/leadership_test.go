@@ -205,6 +205,18 @@ func TestADelayThatAllShareNeitherMovesLeadersNorKeepsThemAway(t *testing.T) {
 	}
 }
 
+func TestAReturningNodeGetsItsShardsThoughItIsALittleLaterThanTheOthers(t *testing.T) {
+	c := newCopyset(evenly(30, 300)...)
+	for i, n := range c.nodes {
+		n.delay = time.Duration(28-4*i) * time.Millisecond
+	}
+	c.run(10 * time.Second)
+	c.lose()
+	if c.run(20 * time.Second); !c.allAtHome() {
+		t.Error("it gets nothing back")
+	}
+}
+
 func TestWhenAllAreFullNothingMoves(t *testing.T) {
 	c := newCopyset(evenly(30, 300)...)
 	c.shards[0].leader = 1

@@ -32,6 +32,8 @@ const (
 	campaignWait    = 60 * time.Millisecond
 	maxCampaignWait = time.Second
 	maxElectionWait = 8 * time.Second
+	// Where a sick voter's vote is needed, no rival can win either, and to begin again would only void its answer.
+	sickVoterWait = 400 * time.Millisecond
 	// A successor that is bidden again within so long has lost its last election, to voters that took it for too slow. It gets
 	// twice the time at each try, or on slow machines the shard would go from one election to the next.
 	rebiddenWithin                     = 30 * time.Second
@@ -62,6 +64,8 @@ type election struct {
 	termRoseAt, voteTime time.Duration
 	// level says that it has led, or that a leader has found it caught up, since it was opened.
 	level bool
+	// behind says that its leader's last message found it not to be.
+	behind bool
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
 	heldVote *wire.RaftMessage
 	heldAt   time.Duration
@@ -161,7 +165,7 @@ func (r *replica) heardFromLeader(w *wire.RaftMessage) {
 	if r.leader == w.From || w.Term >= r.raftTerm() {
 		r.leaderInterval = time.Duration(w.IntervalS) * time.Second
 	}
-	r.level = r.level || !w.Lagging && r.normal()
+	r.level, r.behind = r.level || !w.Lagging && r.normal(), w.Lagging
 }
 
 // holdUntilApplied puts a hand-over off while a committed change of the group waits for this disk, since Raft applies only what is synced.
@@ -236,7 +240,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	r.step(r.decode(w))
 	if !candidate.Before(r.lastEntry()) {
 		r.campaignAt = max(r.campaignAt, now+r.set.Lane.Jitter(r.backoff)) // Give it time to win.
-	} else if preVote && (r.backoff == campaignWait || r.set.Peer(r.nodeOf(w.From)).Since > r.campaignedAt) {
+	} else if isHandOver(w) && r.leader == 0 || preVote && (r.backoff == campaignWait || r.set.Peer(r.nodeOf(w.From)).Since > r.campaignedAt) {
 		// It cannot win, and this replica can. Campaigns that failed while its node was down are no reason to wait.
 		r.campaign()
 	}
@@ -402,10 +406,22 @@ func (r *replica) campaign() {
 	if term := r.raftTerm(); term > r.campaignedIn {
 		longest, r.campaignedIn = maxElectionWait, term
 	}
-	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(min(r.backoff, longest))
+	wait := min(r.backoff, longest)
+	if r.needsSickVoter() {
+		wait = max(wait, sickVoterWait)
+	}
+	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(wait)
 	r.backoff, r.campaignedAt = min(r.backoff*3/2, longest), r.set.Lane.Now()
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
+}
+
+// needsSickVoter reports whether this replica is well, and has a majority only with a voter that is sick.
+func (r *replica) needsSickVoter() bool {
+	up := func(id api.ReplicaID) bool { return !r.set.Peer(r.nodeOf(id)).Down }
+	well := func(id api.ReplicaID) bool { return up(id) && !r.set.Peer(r.nodeOf(id)).Sick }
+	group := r.applied.Group
+	return well(r.id) && group.IsMajority(r.voters(), up) && !group.IsMajority(r.voters(), well)
 }
 
 // termRose is called when a new term is written to the log.

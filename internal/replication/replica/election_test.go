@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -44,6 +45,37 @@ func TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded(t *testing.
 	}
 	if g.set.Lane.Clock = clockAt(oldPromiseTime); !answers() {
 		t.Error("it does not vote once it is free")
+	}
+}
+
+func TestTheNextVoterTakesOverFromASwampedLeaderIfItCanWin(t *testing.T) {
+	for name, c := range map[string]struct {
+		preferred, down api.NodeID
+		behind, takes   bool
+	}{
+		"it is next":        {preferred: 1, takes: true},
+		"another is next":   {preferred: 3},
+		"the third is down": {preferred: 1, down: 3},
+		"it is behind":      {preferred: 1, behind: true},
+	} {
+		g := newRig(t, &api.Shard{Members: members(1, 2, 3), Founders: members(1, 2, 3), PreferredLeader: c.preferred})
+		g.set.Lane.Clock, g.node.sick, g.node.down = clockAt(time.Second), 2, c.down
+		g.receiveRaft(2, &wire.RaftMessage{Type: uint32(raftpb.MsgHeartbeat), From: 2, To: g.id, Term: 2, Lagging: c.behind})
+		g.flush()
+		g.set.TakeOverFrom(2)
+		if state := g.raft.BasicStatus().RaftState; (state == raft.StateCandidate) != c.takes {
+			t.Errorf("if %s, it is in %v", name, state)
+		}
+	}
+}
+
+func TestACandidateAwaitsASickVoterThatItNeeds(t *testing.T) {
+	for down, awaits := range map[api.NodeID]bool{0: false, 3: true} {
+		g := foundedBy(t, 1, 2, 3)
+		g.set.Lane.Clock, g.node.sick, g.node.down = clockAt(time.Second), 2, down
+		if g.campaign(); (g.campaignAt-time.Second >= sickVoterWait) != awaits {
+			t.Errorf("with node %d down, it begins again after %v", down, g.campaignAt-time.Second)
+		}
 	}
 }
 

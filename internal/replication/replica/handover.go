@@ -13,6 +13,7 @@ import (
 )
 
 // Package leadership decides who should lead. This file tells it what the leaders know, and begins every hand-over.
+// Only a leader that is too slow even for that is replaced by its followers.
 
 const (
 	// Writes wait while a hand-over is under way, so a failing one is not repeated for this long.
@@ -111,4 +112,28 @@ func (t *term) handOver(now time.Duration, to *api.Member, why cause.LeaderChang
 		t.r.probing = true
 		t.r.touch()
 	}
+}
+
+// TakeOverFrom has the shards in use that a swamped node leads elect their next leaders at once. That fails the writes
+// that are under way, whose callers try again, so a node that is able to hands over instead. It still does what is left.
+func (s *Set) TakeOverFrom(node api.NodeID) {
+	self := s.Peer(s.Self)
+	if s.stopping || self.Sick || self.Disk != api.Disk_OK || s.policy.Room().Load != leadership.Unlimited || s.hasMany() {
+		return
+	}
+	for _, r := range s.awake {
+		if !r.closed && r.term == nil && r.leader != 0 && r.nodeOf(r.leader) == node && r.mayTakeOver() {
+			r.vacancy = cause.ElectedLeaderSick
+			r.step(campaignNow(r.leader, r.id, r.raftTerm()))
+		}
+	}
+}
+
+// mayTakeOver reports whether this follower is the next to lead, and can win without its leader's vote.
+func (r *replica) mayTakeOver() bool {
+	well := func(id api.ReplicaID) bool {
+		peer := r.set.Peer(r.nodeOf(id))
+		return !peer.Down && !peer.Sick
+	}
+	return r.normal() && !r.behind && r.set.Lane.Now() >= r.promisedUntil && r.rank() == 0 && r.applied.Group.IsMajority(r.voters(), well)
 }

@@ -52,13 +52,14 @@ type loneNode struct {
 	// full is a peer whose disk is.
 	full api.NodeID
 	down api.NodeID
+	sick api.NodeID
 }
 
 func (n *loneNode) View() *topology.View                { return n.view }
 func (n *loneNode) Send(_ api.NodeID, e *wire.Envelope) { n.sent = append(n.sent, e.CloneVT()) }
 
 func (n *loneNode) Peer(node api.NodeID) (peer liveness.Peer) {
-	if peer.Down = node == n.down; node == n.full {
+	if peer.Down, peer.Sick = node == n.down, node == n.sick; node == n.full {
 		peer.Disk = api.Disk_FULL
 	}
 	return peer

@@ -147,6 +147,7 @@ const (
 	ElectedLeaderDown
 	ElectedLeaderSilent
 	ElectedLeaderLeft
+	ElectedLeaderSick
 	HandOverStopping
 	HandOverSick
 	HandOverDiskFull
@@ -162,6 +163,7 @@ const (
 	SickRetransmissions
 	SickStolenTime
 	SickReads
+	SickLanes
 	leaderChanges
 )
 
@@ -174,6 +176,7 @@ var leaderChangeTable = [leaderChanges]struct {
 	ElectedLeaderDown:   {"leader_down", Election},
 	ElectedLeaderSilent: {"leader_silent", Election},
 	ElectedLeaderLeft:   {"leader_left", Election},
+	ElectedLeaderSick:   {"leader_sick", Election},
 	HandOverStopping:    {"stopping", HandOver},
 	HandOverSick:        {"sick", HandOver},
 	HandOverDiskFull:    {"disk_full", HandOver},
@@ -189,6 +192,7 @@ var leaderChangeTable = [leaderChanges]struct {
 	SickRetransmissions: {"retransmissions", Sickness},
 	SickStolenTime:      {"stolen_time", Sickness},
 	SickReads:           {"reads", Sickness},
+	SickLanes:           {"lanes", Sickness},
 }
 
 func (c LeaderChange) String() string { return leaderChangeTable[c].name }

@@ -7,7 +7,7 @@ cd "$(dirname "$0")"
 # AWS's SDKs look for credentials at a cloud's metadata address unless they are told not to.
 export AWS_EC2_METADATA_DISABLED=true
 
-all=(generated lint models fuzz simulation raced canaries scenarios tests python dynamodb openapi)
+all=(generated lint models fuzz simulation raced canaries scenarios tests python typescript dynamodb openapi)
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
@@ -103,6 +103,8 @@ check_python() {
   tools/with-cluster python -m unittest discover clients/python/tests
 }
 
+check_typescript() { tools/with-cluster clients/typescript/check; }
+
 check_dynamodb() {
   use_python
   tools/with-cluster python -m unittest discover test/dynamodb
@@ -124,7 +126,7 @@ install_for() {
   [[ ! $checks =~ \ (models|tests)\  ]] || gcc -E -include stdio.h - </dev/null &>/dev/null || missing+=(gcc libc6-dev)
   [[ $checks != *" tests "* ]] || command -v curl >/dev/null || missing+=(curl)
   [[ ! $checks =~ \ (python|dynamodb|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
-  [[ $checks != *" dynamodb "* ]] || command -v npm >/dev/null || missing+=(nodejs npm)
+  [[ $checks != *" dynamodb "* && $checks != *" typescript "* ]] || command -v npm >/dev/null || missing+=(nodejs npm)
   ((${#missing[@]})) || return 0
   echo "=== installing ${missing[*]}"
   ((EUID == 0)) || as_root=(sudo)
@@ -161,7 +163,7 @@ if (($#)); then
   stages=("$@")
 elif ((cores >= 16)); then
   # Tests on real clusters have deadlines, so they do not run beside the checks that take every core.
-  stages=(generated "lint models simulation raced canaries scenarios" "fuzz python dynamodb openapi" tests)
+  stages=(generated "lint models simulation raced canaries scenarios" "fuzz python typescript dynamodb openapi" tests)
 else
   stages=("${all[@]}")
 fi

@@ -277,7 +277,7 @@ components:
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,254}$"}
     FieldName: {type: string, minLength: 1, maxLength: 255}
-    Record: {type: object, description: At most 400 KB and 32 levels deep.}
+    Record: {type: object, additionalProperties: true, description: At most 400 KB and 32 levels deep.}
     Key:
       type: object
       minProperties: 1
@@ -318,7 +318,7 @@ components:
       properties:
         <<: *write
         key: &key {$ref: "#/components/schemas/Key"}
-        set: &optionalObject {type: [object, "null"]}
+        set: &optionalObject {type: [object, "null"], additionalProperties: true}
         remove: {type: [array, "null"], maxItems: 1000, items: {oneOf: [{type: string}, {type: array, minItems: 1, items: {type: [string, integer]}}]}}
         add: *optionalObject
         discard: *optionalObject
@@ -349,7 +349,7 @@ components:
       type: object
       additionalProperties: false
       required: [keys]
-      properties: {keys: {type: array, maxItems: 1000, items: {type: [object, "null"]}}, timeout_ms: *count}
+      properties: {keys: {type: array, maxItems: 1000, items: {type: [object, "null"], additionalProperties: true}}, timeout_ms: *count}
       examples:
         - keys: [{id: 1}, {id: 3}]
     BatchWrite:
@@ -454,8 +454,12 @@ components:
         - {match: {merchant_id: 4}, range: {gte: {created_at: 1000}}, filter: [{field: total, op: gt, value: 10}], full: true}
     Condition:
       anyOf:
-        - &terms {type: array, items: {$ref: "#/components/schemas/Condition"}, description: All must hold.}
-        - {type: object, additionalProperties: false, required: [and], properties: {and: *terms}}
+        - {$ref: "#/components/schemas/Term"}
+        # The items are conditions. To say so directly would give generators of TypeScript a type that it cannot compile.
+        - {type: array, items: {anyOf: [{$ref: "#/components/schemas/Term"}, {type: array}]}, description: All must hold.}
+    Term:
+      anyOf:
+        - {type: object, additionalProperties: false, required: [and], properties: {and: &terms {type: array, items: {$ref: "#/components/schemas/Condition"}}}}
         - {type: object, additionalProperties: false, required: [or], properties: {or: *terms}}
         - {type: object, additionalProperties: false, required: [not], properties: {not: {$ref: "#/components/schemas/Condition"}}}
         - type: object
@@ -511,7 +515,7 @@ components:
         expires: *expires
         types: &types {$ref: "#/components/schemas/Types"}
         labels: *labels
-        indexes: {type: [array, "null"], items: {type: object, required: [name, partition]}, description: "Definitions as in CreateIndex, each with a name."}
+        indexes: {type: [array, "null"], items: {type: object, additionalProperties: true, required: [name, partition]}, description: "Definitions as in CreateIndex, each with a name."}
         shards: &shards {$ref: "#/components/schemas/Shards"}
         # Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not
         # the default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another
@@ -539,7 +543,7 @@ components:
         <<: &definition
           partition: *fields
           sort: {type: [array, "null"], maxItems: 8, uniqueItems: true, items: *field}
-          where: {type: [object, "null"], maxProperties: 8}
+          where: {type: [object, "null"], additionalProperties: true, maxProperties: 8}
           include: {type: [array, "null"], maxItems: 64, uniqueItems: true, items: *field}
           include_all: *flag
           totals:
@@ -607,8 +611,8 @@ components:
             properties:
               key: {$ref: "#/components/schemas/Key"}
               version: {$ref: "#/components/schemas/Version"}
-              record: {type: [object, "null"], description: Null for a delete.}
-              old: {type: [object, "null"], description: "Null for a create, and in a snapshot."}
+              record: {type: [object, "null"], additionalProperties: true, description: Null for a delete.}
+              old: {type: [object, "null"], additionalProperties: true, description: "Null for a create, and in a snapshot."}
               time_us: {type: [integer, "null"], description: "The commit time, in microseconds since 1970. Null in a snapshot."}
               transaction: {type: string, description: "The request id of the transaction that made it, if one did."}
         cursor: {type: string, minLength: 1}
@@ -868,7 +872,7 @@ components:
             index: {type: string, description: "With `duplicate`: the unique index."}
             item: {type: integer, description: "The part of a transaction that caused it, counted from 0."}
             cut: {type: boolean, description: The record existed but is left out for its size.}
-            others: {type: array, items: {type: object}, description: The refusals of further parts that were found.}
+            others: {type: array, items: {type: object, additionalProperties: true}, description: The refusals of further parts that were found.}
             retry_after_ms: *integer
             cluster_time_ms: *integer
             lag_ms: *integer

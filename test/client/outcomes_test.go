@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -117,6 +118,20 @@ func (r *rig) byCommand(t *testing.T, parts string) told {
 	return told{records: bytes.Count(text, []byte(marker))}
 }
 
+// byProgram gives the parts to a client in another language, which prints the code, the records and the cuts that it was told of.
+func (r *rig) byProgram(path string) transactor {
+	return func(t *testing.T, parts string) (got told) {
+		text, err := exec.CommandContext(t.Context(), "node", path, r.cluster.URL(r.cluster.Nodes()[0]), parts).CombinedOutput()
+		if err == nil {
+			_, err = fmt.Sscanf(string(text), "%q %d %d", &got.code, &got.records, &got.cut)
+		}
+		if err != nil {
+			t.Fatalf("%v: %s", err, text)
+		}
+		return got
+	}
+}
+
 // fill puts so many records, whose ids begin with 0.
 func (r *rig) fill(records, size int) {
 	for id := range records {
@@ -157,6 +172,9 @@ func (r *rig) largeTransactions(t *testing.T) {
 		"Go": r.byGo, "HTTP": r.byHTTP, "the command": r.byCommand, "gRPC": r.byGRPC(0),
 		"gRPC with raised limits":  r.byGRPC(16<<20, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(16<<20))),
 		"gRPC with small trailers": r.byGRPC(0, grpc.WithMaxHeaderListSize(8<<10)),
+	}
+	if program := os.Getenv("LEDGERLINE_TYPESCRIPT_TRANSACT"); program != "" { // clients/typescript/check has built it.
+		ways["TypeScript"] = r.byProgram(program)
 	}
 	tooLarge := map[string]told{"gRPC": {code: "invalid"}, "gRPC with small trailers": {code: "invalid"}}
 	for _, c := range []struct {

@@ -1,0 +1,96 @@
+/** JSON that keeps every digit, and bytes and sets. */
+
+import { randomUUID } from "node:crypto";
+import { Decimal as AnyDecimal } from "decimal.js";
+
+/** A number of any length. Its sums and products are never rounded. */
+export const Decimal = AnyDecimal.clone({ precision: 1e5 });
+export type Decimal = AnyDecimal;
+
+/** A number comes back as a number if that keeps its value, else as a bigint if it is written whole, else as a Decimal. */
+export type Numeric = number | bigint | Decimal;
+type Member = string | Numeric | Uint8Array;
+export type Value = null | boolean | Member | Set<Member> | Value[] | Fields;
+export interface Fields {
+  [name: string]: Value;
+}
+
+/** Is JSON already. */
+export class Encoded {
+  constructor(readonly text: string) {}
+}
+
+/** Throws a TypeError for what has no JSON, where JSON.stringify would drop it or write null. */
+export function encode(value: unknown): string {
+  if (value === null || typeof value === "string" || typeof value === "boolean") return JSON.stringify(value);
+  if (typeof value === "bigint" || Number.isFinite(value)) return String(value);
+  if (Array.isArray(value)) return `[${Array.from(value, encode).join(",")}]`;
+  if (value instanceof Encoded) return value.text;
+  if (value instanceof Uint8Array) return `{"$bytes":"${Buffer.from(value).toString("base64")}"}`;
+  // The members are sorted, so that a retry from another process is the same request.
+  if (value instanceof Set) return `{"$set":[${Array.from(value, encode).sort().join(",")}]}`;
+  // A time has the fixed width that the other clients write, so that times sort as text.
+  if (value instanceof Date) return `"${value.toISOString().replace("Z", "000000Z")}"`;
+  if (Decimal.isDecimal(value) && value.isFinite()) return value.toString();
+  if (Object.prototype.toString.call(value) !== "[object Object]") {
+    throw new TypeError(`a record cannot hold ${typeof value === "object" ? value.constructor.name : String(value)}`);
+  }
+  const fields = Object.entries(value as object).map(([name, inner]) => `${JSON.stringify(name)}:${encode(inner)}`);
+  return `{${fields.join(",")}}`;
+}
+
+// Before Node.js 22, JSON.parse does not show a number's digits. So a number that it might round is first made a text with this mark.
+const mark = `\0${randomUUID()}`;
+const mayBeLong = /\d[\d.]{15}|\d[eE]/;
+const textOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** The fields of a reply that hold documents. */
+const documents = new Set(["record", "old", "key", "keys", "match", "where", "isolated", "sum"]);
+
+export function decode(text: string): unknown {
+  const markLong = (token: string) =>
+    token[0] !== '"' && mayBeLong.test(token) ? JSON.stringify(mark + token) : token;
+  return inReply(JSON.parse(mayBeLong.test(text) ? text.replace(textOrNumber, markLong) : text), "");
+}
+
+/** A document is no special map itself, whatever its only field is called. */
+function inReply(part: unknown, name: string): unknown {
+  if (Array.isArray(part)) return part.map((item) => inReply(item, name));
+  if (part !== null && typeof part === "object") return replaceFields(part, documents.has(name) ? inDocument : inReply);
+  const value = exact(part);
+  // A version has one type, though most would fit a number.
+  return name === "version" && typeof value === "number" ? BigInt(value) : value;
+}
+
+function inDocument(value: unknown): unknown {
+  if (Array.isArray(value)) return value.map(inDocument);
+  if (value === null || typeof value !== "object") return exact(value);
+  const fields = replaceFields(value, inDocument);
+  if (Object.keys(fields).length !== 1) return fields;
+  if (typeof fields.$bytes === "string") return Buffer.from(fields.$bytes, "base64");
+  if (!Array.isArray(fields.$set) || !fields.$set.every(isMember)) return fields;
+  const members = new Set(fields.$set);
+  return members.size === fields.$set.length ? members : fields;
+}
+
+function isMember(value: unknown): boolean {
+  return (
+    ["string", "number", "bigint"].includes(typeof value) || value instanceof Uint8Array || Decimal.isDecimal(value)
+  );
+}
+
+function replaceFields(map: object, replace: (value: unknown, name: string) => unknown): Record<string, unknown> {
+  const fields = map as Record<string, unknown>;
+  for (const name of Object.keys(fields)) fields[name] = replace(fields[name], name);
+  return fields;
+}
+
+function exact(value: unknown): unknown {
+  return typeof value === "string" && value.startsWith(mark) ? numberOf(value.slice(mark.length)) : value;
+}
+
+export function numberOf(digits: string): Numeric {
+  const near = Number(digits);
+  if (/^-?\d+$/.test(digits)) return Number.isSafeInteger(near) ? near : BigInt(digits);
+  const whole = new Decimal(digits);
+  return whole.eq(near) && Math.abs(near) <= Number.MAX_SAFE_INTEGER ? near : whole;
+}

@@ -3292,7 +3292,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"N\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x11api/restore.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"N\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
@@ -3570,7 +3570,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\xd0\a\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xa2\b\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -3585,7 +3585,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12K\n" +
 	"\tNewSecret\x12\x1f.ledgerline.v1.NewSecretRequest\x1a\x1d.ledgerline.v1.NewSecretReply\x12?\n" +
 	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x129\n" +
-	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x17.ledgerline.v1.TopReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x17.ledgerline.v1.TopReply\x12P\n" +
+	"\n" +
+	"LoadBackup\x12 .ledgerline.v1.LoadBackupRequest\x1a\x1e.ledgerline.v1.LoadBackupReply0\x01B&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -3658,10 +3660,12 @@ var file_api_admin_proto_goTypes = []any{
 	(*CheckReplicasRequest)(nil), // 53: ledgerline.v1.CheckReplicasRequest
 	(*TrailRequest)(nil),         // 54: ledgerline.v1.TrailRequest
 	(*TopRequest)(nil),           // 55: ledgerline.v1.TopRequest
-	(*Delta)(nil),                // 56: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 57: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 58: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 59: ledgerline.v1.TopReply
+	(*LoadBackupRequest)(nil),    // 56: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 57: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 58: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 59: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 60: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 61: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -3725,22 +3729,24 @@ var file_api_admin_proto_depIdxs = []int32{
 	21, // 58: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
 	24, // 59: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
 	55, // 60: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	56, // 61: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	15, // 62: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	16, // 63: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	12, // 64: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	48, // 65: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	18, // 66: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	57, // 67: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	28, // 68: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	37, // 69: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	58, // 70: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	23, // 71: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	22, // 72: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	25, // 73: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	59, // 74: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	61, // [61:75] is the sub-list for method output_type
-	47, // [47:61] is the sub-list for method input_type
+	56, // 61: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	57, // 62: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	15, // 63: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	16, // 64: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	12, // 65: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	48, // 66: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	18, // 67: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	58, // 68: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	28, // 69: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	37, // 70: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	59, // 71: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	23, // 72: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	22, // 73: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	25, // 74: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	60, // 75: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	61, // 76: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	62, // [62:77] is the sub-list for method output_type
+	47, // [47:62] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
 	47, // [47:47] is the sub-list for extension extendee
 	0,  // [0:47] is the sub-list for field type_name
@@ -3756,6 +3762,7 @@ func file_api_admin_proto_init() {
 	file_api_consistency_proto_init()
 	file_api_data_proto_init()
 	file_api_ids_proto_init()
+	file_api_restore_proto_init()
 	file_api_top_proto_init()
 	file_api_trail_proto_init()
 	file_api_admin_proto_msgTypes[2].OneofWrappers = []any{

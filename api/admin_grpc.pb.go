@@ -33,6 +33,7 @@ const (
 	Admin_NewSecret_FullMethodName     = "/ledgerline.v1.Admin/NewSecret"
 	Admin_Audit_FullMethodName         = "/ledgerline.v1.Admin/Audit"
 	Admin_Top_FullMethodName           = "/ledgerline.v1.Admin/Top"
+	Admin_LoadBackup_FullMethodName    = "/ledgerline.v1.Admin/LoadBackup"
 )
 
 // AdminClient is the client API for Admin service.
@@ -70,6 +71,8 @@ type AdminClient interface {
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReply, error)
 	// Top ranks the callers, keys or values of all reachable nodes by the time that they take. It works while the catalog is down.
 	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopReply, error)
+	// LoadBackup is a step of `ledgerline restore`. The node that is called does the work.
+	LoadBackup(ctx context.Context, in *LoadBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LoadBackupReply], error)
 }
 
 type adminClient struct {
@@ -220,6 +223,25 @@ func (c *adminClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *adminClient) LoadBackup(ctx context.Context, in *LoadBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LoadBackupReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_LoadBackup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[LoadBackupRequest, LoadBackupReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_LoadBackupClient = grpc.ServerStreamingClient[LoadBackupReply]
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -255,6 +277,8 @@ type AdminServer interface {
 	Audit(context.Context, *AuditRequest) (*AuditReply, error)
 	// Top ranks the callers, keys or values of all reachable nodes by the time that they take. It works while the catalog is down.
 	Top(context.Context, *TopRequest) (*TopReply, error)
+	// LoadBackup is a step of `ledgerline restore`. The node that is called does the work.
+	LoadBackup(*LoadBackupRequest, grpc.ServerStreamingServer[LoadBackupReply]) error
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -306,6 +330,9 @@ func (UnimplementedAdminServer) Audit(context.Context, *AuditRequest) (*AuditRep
 }
 func (UnimplementedAdminServer) Top(context.Context, *TopRequest) (*TopReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
+}
+func (UnimplementedAdminServer) LoadBackup(*LoadBackupRequest, grpc.ServerStreamingServer[LoadBackupReply]) error {
+	return status.Error(codes.Unimplemented, "method LoadBackup not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -580,6 +607,17 @@ func _Admin_Top_Handler(srv interface{}, ctx context.Context, dec func(interface
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_LoadBackup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(LoadBackupRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).LoadBackup(m, &grpc.GenericServerStream[LoadBackupRequest, LoadBackupReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_LoadBackupServer = grpc.ServerStreamingServer[LoadBackupReply]
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -644,6 +682,12 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_Top_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "LoadBackup",
+			Handler:       _Admin_LoadBackup_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/admin.proto",
 }

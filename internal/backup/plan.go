@@ -54,6 +54,9 @@ type target struct {
 	from       string
 	definition *api.Table
 	replay     *replay
+	// backup is the manifest's id, and copy the table's place in it.
+	backup uint64
+	copy   uint32
 	// creation is nil if an earlier run has made the table.
 	creation *api.AlterRequest
 	// noRoom is why the table was made with fewer replicas than it had.
@@ -88,7 +91,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 	unmatched, resuming, served := slices.Clone(r.WithoutIndexes), false, ""
 	for _, c := range copies {
 		from := source{m.ID, r.atUs, c.TableID, command}
-		t := &target{name: cmp.Or(r.As, c.Table), from: from.String()}
+		t := &target{name: cmp.Or(r.As, c.Table), from: from.String(), backup: m.ID, copy: uint32(slices.Index(m.Copies, c))}
 		if t.definition, err = r.definitionOf(c, t.name); err != nil {
 			return nil, err
 		}

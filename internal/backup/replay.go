@@ -29,6 +29,8 @@ type replay struct {
 	files []archive.File
 	// The changes after baseUs and up to atUs count.
 	baseUs, atUs int64
+	// Unless shares is 0, it passes on only the changed keys whose hashes leave share when divided by that (shares.go).
+	share, shares uint64
 
 	workers     int
 	memoryBytes int64
@@ -53,7 +55,7 @@ func (r *replay) run(ctx context.Context, emit useRows) error {
 	var held, rows, done int64
 	for _, f := range r.files {
 		if rows += f.Rows; f.Kind == archive.Changes {
-			held += f.RawBytes + f.Rows*heldRowBytes
+			held += f.RawBytes/int64(max(r.shares, 1)) + f.Rows*heldRowBytes
 		}
 	}
 	passes := held/r.memoryBytes + 1
@@ -100,7 +102,7 @@ type lastChange struct {
 func (p *pass) eachFile(ctx context.Context, kind archive.Kind, use useRows) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(p.workers)
-	for _, f := range interleaved(slices.DeleteFunc(slices.Clone(p.files), func(f archive.File) bool { return f.Kind != kind }), p.workers) {
+	for _, f := range interleaved(p.filesOf(kind), p.workers) {
 		workers.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -139,6 +141,9 @@ func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error)
 	for i, c := range changes {
 		if keys[i], err = p.keyOf(c); err != nil {
 			return err
+		}
+		if p.shares > 0 && schema.Hash(keys[i])%p.shares != p.share {
+			c.Record = nil // As for a delete, this share only leaves the key's older record out.
 		}
 	}
 	p.mu.Lock()

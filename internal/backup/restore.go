@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -216,24 +215,20 @@ func (r *restore) load(ctx context.Context, t *target) error {
 		return err
 	}
 	// The catalog lets only a restore make indexes, which has then loaded the table. The records are still counted.
-	loaded := len(table.Indexes) > 0
-	var count atomic.Int64
+	into := table.Id
+	if len(table.Indexes) > 0 {
+		into = 0
+	}
 	t.replay.workers, t.replay.memoryBytes = r.Workers, r.MemoryBytes
 	t.replay.progress = func(done, total int64) { r.Progress("Loading "+t.name, done, total) }
-	err = t.replay.run(ctx, func(ctx context.Context, records []*api.Change) error {
-		if count.Add(int64(len(records))); loaded {
-			return nil
-		}
-		return r.send(ctx, table.Id, records)
-	})
-	if t.records = count.Load(); !loaded {
+	if t.records, err = r.loadTable(ctx, t, into); into != 0 {
 		r.result.Records += t.records
 	}
 	return err
 }
 
 // send goes on for as long as some of the records get through.
-func (r *restore) send(ctx context.Context, table api.TableID, records []*api.Change) error {
+func send(ctx context.Context, load loader, table api.TableID, records []*api.Change) error {
 	req := client.Load{Table: table, Records: make([][]byte, len(records))}
 	for i, c := range records {
 		req.Records[i] = c.Record
@@ -241,7 +236,7 @@ func (r *restore) send(ctx context.Context, table api.TableID, records []*api.Ch
 	for {
 		left := len(req.Records)
 		err := persist(ctx, func() (err error) {
-			req.Records, err = r.client.Load(ctx, req)
+			req.Records, err = load(ctx, req)
 			return err
 		})
 		if err == nil || len(req.Records) == left {

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/node"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
@@ -25,12 +26,13 @@ import (
 
 func nodeCommand() *cobra.Command {
 	var (
-		cfg      = node.Config{MemoryBytes: memory.DefaultMemory()}
-		file     string
-		cores    int
-		cpus     []int
-		logLevel slog.Level
-		logJSON  bool
+		cfg                     = node.Config{MemoryBytes: memory.DefaultMemory()}
+		file                    string
+		cores                   int
+		cpus                    []int
+		logLevel                slog.Level
+		logJSON                 bool
+		restoreFrom, restoreKey string
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -56,6 +58,13 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			}
 			if cfg.AcceptLoss != "" && !datadir.IsLossName(cfg.AcceptLoss) {
 				return fmt.Errorf("--accept-data-loss %q: give the name of the loss, which the node logs when it stops for one", cfg.AcceptLoss)
+			}
+			if restoreFrom != "" || restoreKey != "" {
+				place, err := openStore("restore-from", restoreFrom, "restore-key-file", restoreKey, restoreKey != "")
+				if err != nil {
+					return err
+				}
+				cfg.BackupLoader = backup.NewReader(place, cfg.MemoryBytes).Load
 			}
 			began := time.Now()
 			cfg.Fatal = func(err error) {
@@ -125,6 +134,10 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.Var((*byteSize)(&cfg.ChangeLogBytes), "change-log-limit", "the most change log that a base shard keeps; an index that is further behind is rebuilt (default 256MB)")
 	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m); give every node the same")
 	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (default 5m); give every node the same")
+	// --restore-from lets a restore grow with the cluster, where one command loads about a million rows a second. It is off since the node then
+	// needs the place's credentials. Turn it on for clusters of over a dozen machines. See journal/storage/sorted-tables.md.
+	f.StringVar(&restoreFrom, "restore-from", "", "a backup's place, which the node reads itself when that backup is restored")
+	f.StringVar(&restoreKey, "restore-key-file", "", "the key of that backup, if it is encrypted")
 	f.BoolVar(&cfg.NoAutoReshard, "no-auto-reshard", false, "never change a number of shards unasked")
 	f.Var((*byteSize)(&cfg.Sizing.Bytes), "split-size", "the size of shards at which more are added; four times that where a user has given their number (default 8GiB)")
 	f.IntVar(&cfg.Sizing.Load, "split-load", 0, "the same in requests and commands a second (default 5000)")

@@ -21,23 +21,28 @@ func placeFlags(cmd *cobra.Command, flag string) func() (store.Store, error) {
 	// once the key is kept somewhere safe. See journal/features/encrypted-backups.md.
 	keyFile := cmd.Flags().String("key-file", os.Getenv(backupKeyVariable), "the key of an encrypted backup (or $"+backupKeyVariable+")")
 	return func() (store.Store, error) {
-		s, err := store.Open(*place)
-		if err != nil {
-			return nil, fmt.Errorf("--%s: %w", flag, err)
-		}
 		// An empty name, as from a variable that a script has not set, must not pass for a wish to store plain text.
-		if _, named := os.LookupEnv(backupKeyVariable); !named && !cmd.Flags().Changed("key-file") {
-			return s, nil
-		}
-		key, err := os.ReadFile(*keyFile)
-		if err == nil {
-			s, err = store.Encrypted(s, key)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("--key-file %q: %w", *keyFile, err)
-		}
+		_, named := os.LookupEnv(backupKeyVariable)
+		return openStore(flag, *place, "key-file", *keyFile, named || cmd.Flags().Changed("key-file"))
+	}
+}
+
+// openStore takes the names of two flags, and their values.
+func openStore(flag, place, keyFlag, keyFile string, encrypted bool) (store.Store, error) {
+	s, err := store.Open(place)
+	if err != nil {
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	} else if !encrypted {
 		return s, nil
 	}
+	key, err := os.ReadFile(keyFile)
+	if err == nil {
+		s, err = store.Encrypted(s, key)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--%s %q: %w", keyFlag, keyFile, err)
+	}
+	return s, nil
 }
 
 func backupNewKeyCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/ledgerline/internal/frontend"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog/sizing"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
@@ -68,6 +69,8 @@ type Config struct {
 	CommitInterval time.Duration
 	CheckInterval  time.Duration
 	IndexRateLimit int
+	// BackupLoader, unless nil, lets the node take shares of a restore.
+	BackupLoader frontend.BackupLoader
 	// DiskReserveBytes is the free space below which writes are refused.
 	DiskReserveBytes int64
 	// SnapshotTableBytes is the size of the tables in which a snapshot is stored.

@@ -1,0 +1,88 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+)
+
+// counted counts the files of records that the command itself reads.
+type counted struct {
+	store.Store
+	reads atomic.Int64
+}
+
+func (c *counted) Get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/records-") {
+		c.reads.Add(1)
+	}
+	return c.Store.Get(ctx, name)
+}
+
+func TestNodesReadABackupThemselves(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	ours, theirs, keyFile := filepath.Join(dir, "ours"), filepath.Join(dir, "theirs"), filepath.Join(dir, "key")
+	key, err := store.NewKey()
+	rig{TB: t}.check(errors.Join(err, os.WriteFile(keyFile, key, 0o600)))
+	r := newRig(t, local.Config{Args: func(int) []string { return []string{"--restore-from", theirs, "--restore-key-file", keyFile} }})
+	plain, err := store.Open(ours)
+	r.check(err)
+	place, err := store.Encrypted(plain, key)
+	r.check(err)
+
+	ctx, table := r.Context(), r.createAccounts("accounts", 1500)
+	b, err := backup.Open(ctx, r.Client, place, backup.Options{FileBytes: 25}) // A file then has so many records.
+	r.check(err)
+	r.check(b.Cut(ctx))
+	for id := range 10 {
+		_, err1 := table.Delete(ctx, client.Fields{"id": 100 * id})
+		_, err2 := table.Update(ctx, client.Fields{"id": 100*id + 1}, client.Fields{"note": "changed"})
+		_, err3 := table.Put(ctx, account{2000 + id, fmt.Sprint(100*id, "@accounts"), "new"})
+		r.check(errors.Join(err1, err2, err3))
+	}
+	r.check(b.Cut(ctx))
+	want := r.read("accounts")
+	// restore returns how many files the command has read, and its warnings of nodes.
+	restore := func(as string, progress func(step string, done, total int64)) (reads int64, warnings int) {
+		t.Helper()
+		command := &counted{Store: place}
+		restored, err := backup.Restore(ctx, r.Client, command, backup.RestoreOptions{Tables: []string{"accounts"}, As: as, Progress: progress})
+		r.check(err)
+		if r.has(as, want); restored.Records != int64(len(want)) {
+			t.Errorf("%s: it counts %d records of %d", as, restored.Records, len(want))
+		}
+		return command.reads.Load(), strings.Count(strings.Join(restored.Warnings, "\n"), "could not load its part")
+	}
+
+	all, warnings := restore("unmounted", nil)
+	if all == 0 || warnings != 3 {
+		t.Errorf("with no backup at the nodes, the command read %d files and gave %d warnings", all, warnings)
+	}
+	r.check(os.CopyFS(theirs, os.DirFS(ours)))
+	if reads, warnings := restore("by_nodes", nil); reads > 0 || warnings > 0 {
+		t.Errorf("the command read %d files and gave %d warnings", reads, warnings)
+	}
+	kill := sync.OnceFunc(func() { r.cluster.Kill(1) })
+	if reads, _ := restore("beside_a_death", func(string, int64, int64) { kill() }); reads > 0 {
+		t.Errorf("after a node's death the command read %d files", reads)
+	}
+	r.check(r.cluster.Restart(1))
+
+	files, err := filepath.Glob(filepath.Join(theirs, "*", "records-*"))
+	r.check(errors.Join(err, os.Truncate(files[0], 300)))
+	if reads, warnings := restore("damaged_there", nil); reads == 0 || reads == all || warnings == 0 {
+		t.Errorf("with a file that no node can read, the command read %d of %d and gave %d warnings", reads, all, warnings)
+	}
+}

@@ -34,7 +34,7 @@ type rig struct {
 
 func newRig(t testing.TB, cfg local.Config) rig {
 	cluster := localtest.Start(t, cfg)
-	c, err := client.Dial(t.Context(), client.Config{Addresses: cluster.Addresses(), Timeout: time.Minute})
+	c, err := client.Dial(t.Context(), client.Config{Addresses: cluster.Addresses(), TLS: cluster.TLS(), Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}

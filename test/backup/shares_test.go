@@ -36,7 +36,8 @@ func TestNodesReadABackupThemselves(t *testing.T) {
 	ours, theirs, keyFile := filepath.Join(dir, "ours"), filepath.Join(dir, "theirs"), filepath.Join(dir, "key")
 	key, err := store.NewKey()
 	rig{TB: t}.check(errors.Join(err, os.WriteFile(keyFile, key, 0o600)))
-	r := newRig(t, local.Config{Args: func(int) []string { return []string{"--restore-from", theirs, "--restore-key-file", keyFile} }})
+	args := []string{"--restore-from", theirs, "--restore-key-file", keyFile}
+	r := newRig(t, local.Config{TLS: true, Args: func(int) []string { return args }})
 	plain, err := store.Open(ours)
 	r.check(err)
 	place, err := store.Encrypted(plain, key)

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -49,8 +50,7 @@ func (a admin) LoadBackup(req *api.LoadBackupRequest, replies api.Admin_LoadBack
 		}
 		if err != nil {
 			cancel()
-			<-ended
-			return err
+			return cmp.Or(err, <-ended)
 		}
 	}
 }

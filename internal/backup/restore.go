@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +59,9 @@ type RestoreOptions struct {
 	Resuming func(at time.Time)
 }
 
+// RestoreWorkers is the default of RestoreOptions.Workers. Each mostly waits for the cluster, and holds about 20 MB.
+func RestoreWorkers() int { return min(max(4*runtime.GOMAXPROCS(0), DefaultWorkers), 3*DefaultWorkers) }
+
 // Restored says what a restore has done.
 type Restored struct {
 	At     time.Time `json:"at"`
@@ -82,7 +85,7 @@ type restore struct {
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
 // an index that was still being built at the moment has failed.
 func Restore(ctx context.Context, c *client.Client, s store.Store, options RestoreOptions) (Restored, error) {
-	options.Workers = cmp.Or(options.Workers, DefaultWorkers)
+	options.Workers = cmp.Or(options.Workers, RestoreWorkers())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	if options.Progress == nil {
 		options.Progress = func(string, int64, int64) {}
@@ -212,24 +215,20 @@ func (r *restore) load(ctx context.Context, t *target) error {
 		return err
 	}
 	// The catalog lets only a restore make indexes, which has then loaded the table. The records are still counted.
-	loaded := len(table.Indexes) > 0
-	var count atomic.Int64
+	into := table.Id
+	if len(table.Indexes) > 0 {
+		into = 0
+	}
 	t.replay.workers, t.replay.memoryBytes = r.Workers, r.MemoryBytes
 	t.replay.progress = func(done, total int64) { r.Progress("Loading "+t.name, done, total) }
-	err = t.replay.run(ctx, func(ctx context.Context, records []*api.Change) error {
-		if count.Add(int64(len(records))); loaded {
-			return nil
-		}
-		return r.send(ctx, table.Id, records)
-	})
-	if t.records = count.Load(); !loaded {
+	if t.records, err = r.loadTable(ctx, t, into); into != 0 {
 		r.result.Records += t.records
 	}
 	return err
 }
 
 // send goes on for as long as some of the records get through.
-func (r *restore) send(ctx context.Context, table api.TableID, records []*api.Change) error {
+func send(ctx context.Context, load loader, table api.TableID, records []*api.Change) error {
 	req := client.Load{Table: table, Records: make([][]byte, len(records))}
 	for i, c := range records {
 		req.Records[i] = c.Record
@@ -237,7 +236,7 @@ func (r *restore) send(ctx context.Context, table api.TableID, records []*api.Ch
 	for {
 		left := len(req.Records)
 		err := persist(ctx, func() (err error) {
-			req.Records, err = r.client.Load(ctx, req)
+			req.Records, err = load(ctx, req)
 			return err
 		})
 		if err == nil || len(req.Records) == left {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -35,7 +36,7 @@ func (l *leader) recordLoads(e *edit) {
 	}
 	l.weighedAt = now
 	loads, ok := l.reportedLoads()
-	if !ok {
+	if !ok || l.leadersAreDisplaced() {
 		return
 	}
 	count := func(times int, wholeOf func(*api.Shard) uint64) int {
@@ -56,6 +57,14 @@ func (l *leader) recordLoads(e *edit) {
 			e.shard(s.Id).Load = loads[s.Id]
 		}
 	}
+}
+
+// leadersAreDisplaced reports whether some node that should lead cannot. Placement supposes that each does, so it
+// would only add its moves to those of the fault. Package leadership alone moves leaders meanwhile.
+func (l *leader) leadersAreDisplaced() bool {
+	return slices.ContainsFunc(l.ahead.Nodes(), func(n *api.Node) bool {
+		return n.State == api.Node_ACTIVE && (!l.roll.heard.up(n.Id) || l.roll.heard[n.Id].Sick)
+	})
 }
 
 // reportedLoads leaves out the catalog's own. It fails while some leader is too new to know.

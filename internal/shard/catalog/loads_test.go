@@ -47,6 +47,9 @@ func TestLeadersFollowALastingShiftOfLoadAndNothingElse(t *testing.T) {
 	unmoved("a burst", 10*time.Second)
 
 	report(500, 10_000)
+	w.nodes[2].sick = true
+	unmoved("a hot key beside a sick node", time.Minute)
+	w.nodes[2].sick = false
 	w.until("the hot shard has a node to itself", func() bool { return besideHot() == 0 })
 	w.run(5 * time.Second)
 	report(500, 500)

@@ -75,7 +75,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type CatalogRequest struct {
@@ -86,7 +86,9 @@ type CatalogRequest struct {
 	// catalog, and fails while that is down. Turn it on before you take a name for absent. No journal entry treats it.
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// The era of the copy that has version `since`. One of another era gets the whole catalog.
-	Era           uint64 `protobuf:"fixed64,3,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"fixed64,3,opt,name=era,proto3" json:"era,omitempty"`
+	// For a backup, which needs the admin right on all tables: the API keys come with their hashes and seeds.
+	KeyHashes     bool `protobuf:"varint,4,opt,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *CatalogRequest) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *CatalogRequest) GetKeyHashes() bool {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return false
 }
 
 type LimitAPIKey struct {
@@ -215,6 +224,10 @@ type AlterRequest struct {
 	//	*AlterRequest_SetLabels
 	//	*AlterRequest_SetChanges
 	//	*AlterRequest_FinishRestore
+	//	*AlterRequest_FollowBackup
+	//	*AlterRequest_Promote
+	//	*AlterRequest_Demote
+	//	*AlterRequest_FollowKeys
 	//	*AlterRequest_CreateApiKey
 	//	*AlterRequest_RevokeApiKey
 	//	*AlterRequest_LimitApiKey
@@ -237,8 +250,10 @@ type AlterRequest struct {
 	// CONDITION_FAILED, with TABLE_CHANGED. Neither field is part of what a request id names, and this refusal is not kept,
 	// so the change may be worked out again and sent under the same id.
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless 0, the change is refused unless this is the standby's follower, as in Following. Nobody else may redefine its tables.
+	Follower      uint64 `protobuf:"fixed64,56,opt,name=follower,proto3" json:"follower,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlterRequest) Reset() {
@@ -422,6 +437,42 @@ func (x *AlterRequest) GetFinishRestore() *FinishRestore {
 	return nil
 }
 
+func (x *AlterRequest) GetFollowBackup() *FollowBackup {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_FollowBackup); ok {
+			return x.FollowBackup
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetPromote() *Promote {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_Promote); ok {
+			return x.Promote
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetDemote() *Demote {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_Demote); ok {
+			return x.Demote
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetFollowKeys() *FollowKeys {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_FollowKeys); ok {
+			return x.FollowKeys
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetCreateApiKey() *APIKey {
 	if x != nil {
 		if x, ok := x.Change.(*AlterRequest_CreateApiKey); ok {
@@ -509,6 +560,13 @@ func (x *AlterRequest) GetIfTableVersion() uint64 {
 	return 0
 }
 
+func (x *AlterRequest) GetFollower() uint64 {
+	if x != nil {
+		return x.Follower
+	}
+	return 0
+}
+
 type isAlterRequest_Change interface {
 	isAlterRequest_Change()
 }
@@ -588,6 +646,23 @@ type AlterRequest_FinishRestore struct {
 	FinishRestore *FinishRestore `protobuf:"bytes,51,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type AlterRequest_FollowBackup struct {
+	// These three return once every shard of the tables has logged the change.
+	FollowBackup *FollowBackup `protobuf:"bytes,52,opt,name=follow_backup,json=followBackup,proto3,oneof"`
+}
+
+type AlterRequest_Promote struct {
+	Promote *Promote `protobuf:"bytes,53,opt,name=promote,proto3,oneof"`
+}
+
+type AlterRequest_Demote struct {
+	Demote *Demote `protobuf:"bytes,54,opt,name=demote,proto3,oneof"`
+}
+
+type AlterRequest_FollowKeys struct {
+	FollowKeys *FollowKeys `protobuf:"bytes,55,opt,name=follow_keys,json=followKeys,proto3,oneof"`
+}
+
 type AlterRequest_CreateApiKey struct {
 	// Gives the nodes a few seconds to hear of it. The catalog sets the id.
 	CreateApiKey *APIKey `protobuf:"bytes,11,opt,name=create_api_key,json=createApiKey,proto3,oneof"`
@@ -645,6 +720,14 @@ func (*AlterRequest_SetChanges) isAlterRequest_Change() {}
 
 func (*AlterRequest_FinishRestore) isAlterRequest_Change() {}
 
+func (*AlterRequest_FollowBackup) isAlterRequest_Change() {}
+
+func (*AlterRequest_Promote) isAlterRequest_Change() {}
+
+func (*AlterRequest_Demote) isAlterRequest_Change() {}
+
+func (*AlterRequest_FollowKeys) isAlterRequest_Change() {}
+
 func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
@@ -654,6 +737,225 @@ func (*AlterRequest_LimitApiKey) isAlterRequest_Change() {}
 func (*AlterRequest_SuspendApiKeys) isAlterRequest_Change() {}
 
 func (*AlterRequest_EnableApiKey) isAlterRequest_Change() {}
+
+// FollowBackup makes the cluster a standby, or gives a standby a new follower and shuts out the writes of the last.
+type FollowBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Role's present epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Without cuts.
+	Following     *Following `protobuf:"bytes,2,opt,name=following,proto3" json:"following,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowBackup) Reset() {
+	*x = FollowBackup{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowBackup) ProtoMessage() {}
+
+func (x *FollowBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowBackup.ProtoReflect.Descriptor instead.
+func (*FollowBackup) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FollowBackup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FollowBackup) GetFollowing() *Following {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
+// Promote lets a standby's tables take writes, or those of a demoted cluster again. A standby's needs `follower`.
+type Promote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Role's present epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Promotion.
+	DemotedUs int64 `protobuf:"varint,2,opt,name=demoted_us,json=demotedUs,proto3" json:"demoted_us,omitempty"`
+	// It may have only a part of a cut.
+	AcceptPartialCut bool `protobuf:"varint,3,opt,name=accept_partial_cut,json=acceptPartialCut,proto3" json:"accept_partial_cut,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Promote) Reset() {
+	*x = Promote{}
+	mi := &file_api_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promote) ProtoMessage() {}
+
+func (x *Promote) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promote.ProtoReflect.Descriptor instead.
+func (*Promote) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Promote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Promote) GetDemotedUs() int64 {
+	if x != nil {
+		return x.DemotedUs
+	}
+	return 0
+}
+
+func (x *Promote) GetAcceptPartialCut() bool {
+	if x != nil {
+		return x.AcceptPartialCut
+	}
+	return false
+}
+
+// Demote stops all writes, or notes that a backup has all that came before.
+type Demote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Role's present epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Demotion.
+	SavedAt       string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demote) Reset() {
+	*x = Demote{}
+	mi := &file_api_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demote) ProtoMessage() {}
+
+func (x *Demote) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demote.ProtoReflect.Descriptor instead.
+func (*Demote) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Demote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Demote) GetSavedAt() string {
+	if x != nil {
+		return x.SavedAt
+	}
+	return ""
+}
+
+// FollowKeys gives a standby the API keys of its backup, in place of those that came from there earlier. It needs `follower`.
+type FollowKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowKeys) Reset() {
+	*x = FollowKeys{}
+	mi := &file_api_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowKeys) ProtoMessage() {}
+
+func (x *FollowKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowKeys.ProtoReflect.Descriptor instead.
+func (*FollowKeys) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FollowKeys) GetKeys() []*APIKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
 
 type CreateTable struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -686,7 +988,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +1000,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +1013,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateTable) GetName() string {
@@ -816,7 +1118,7 @@ type SetLabels struct {
 
 func (x *SetLabels) Reset() {
 	*x = SetLabels{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1130,7 @@ func (x *SetLabels) String() string {
 func (*SetLabels) ProtoMessage() {}
 
 func (x *SetLabels) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1143,7 @@ func (x *SetLabels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLabels.ProtoReflect.Descriptor instead.
 func (*SetLabels) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetLabels) GetTable() string {
@@ -882,7 +1184,7 @@ type SetChanges struct {
 
 func (x *SetChanges) Reset() {
 	*x = SetChanges{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1196,7 @@ func (x *SetChanges) String() string {
 func (*SetChanges) ProtoMessage() {}
 
 func (x *SetChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1209,7 @@ func (x *SetChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChanges.ProtoReflect.Descriptor instead.
 func (*SetChanges) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetChanges) GetTable() string {
@@ -964,7 +1266,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1278,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1291,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FinishRestore) GetTable() string {
@@ -1053,7 +1355,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1367,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1380,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetReplicas) GetTable() string {
@@ -1106,7 +1408,7 @@ type SetExpiry struct {
 
 func (x *SetExpiry) Reset() {
 	*x = SetExpiry{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1420,7 @@ func (x *SetExpiry) String() string {
 func (*SetExpiry) ProtoMessage() {}
 
 func (x *SetExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1433,7 @@ func (x *SetExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiry.ProtoReflect.Descriptor instead.
 func (*SetExpiry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetExpiry) GetTable() string {
@@ -1161,7 +1463,7 @@ type Reshard struct {
 
 func (x *Reshard) Reset() {
 	*x = Reshard{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1475,7 @@ func (x *Reshard) String() string {
 func (*Reshard) ProtoMessage() {}
 
 func (x *Reshard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1488,7 @@ func (x *Reshard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshard.ProtoReflect.Descriptor instead.
 func (*Reshard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reshard) GetTable() string {
@@ -1225,7 +1527,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1539,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1552,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateIndex) GetName() *IndexName {
@@ -1298,7 +1600,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1612,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1625,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexName) GetTable() string {
@@ -1352,7 +1654,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1666,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1679,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -1411,7 +1713,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1725,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1738,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -1469,7 +1771,7 @@ type IndexStatusReply struct {
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1783,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1796,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -1592,7 +1894,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1906,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1919,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -1678,7 +1980,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1992,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +2005,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -1758,7 +2060,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2072,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2085,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -1848,7 +2150,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2162,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2175,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -1919,7 +2221,7 @@ type NewSecretRequest struct {
 
 func (x *NewSecretRequest) Reset() {
 	*x = NewSecretRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2233,7 @@ func (x *NewSecretRequest) String() string {
 func (*NewSecretRequest) ProtoMessage() {}
 
 func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2246,7 @@ func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretRequest.ProtoReflect.Descriptor instead.
 func (*NewSecretRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type NewSecretReply struct {
@@ -1959,7 +2261,7 @@ type NewSecretReply struct {
 
 func (x *NewSecretReply) Reset() {
 	*x = NewSecretReply{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2273,7 @@ func (x *NewSecretReply) String() string {
 func (*NewSecretReply) ProtoMessage() {}
 
 func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2286,7 @@ func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretReply.ProtoReflect.Descriptor instead.
 func (*NewSecretReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NewSecretReply) GetSecret() string {
@@ -2012,7 +2314,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2326,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2339,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -2068,7 +2370,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2382,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2395,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -2129,7 +2431,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2443,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2456,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -2194,7 +2496,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2508,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2521,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -2293,7 +2595,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2607,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2620,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type StatusReply struct {
@@ -2344,7 +2646,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2658,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2671,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -2464,7 +2766,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2778,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2791,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2586,7 +2888,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2900,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2913,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -2657,7 +2959,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2971,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2984,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -2719,7 +3021,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +3033,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +3046,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -2780,7 +3082,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +3094,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3107,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -2850,7 +3152,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3164,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3177,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -2946,7 +3248,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3260,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3273,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -3003,7 +3305,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3317,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3330,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Risk) GetTable() string {
@@ -3071,7 +3373,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3385,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3398,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -3124,15 +3426,16 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"N\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"m\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd2\n" +
-	"\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd5\f\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3156,7 +3459,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"set_labels\x18( \x01(\v2\x18.ledgerline.v1.SetLabelsH\x00R\tsetLabels\x12<\n" +
 	"\vset_changes\x182 \x01(\v2\x19.ledgerline.v1.SetChangesH\x00R\n" +
 	"setChanges\x12E\n" +
-	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12=\n" +
+	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12B\n" +
+	"\rfollow_backup\x184 \x01(\v2\x1b.ledgerline.v1.FollowBackupH\x00R\ffollowBackup\x122\n" +
+	"\apromote\x185 \x01(\v2\x16.ledgerline.v1.PromoteH\x00R\apromote\x12/\n" +
+	"\x06demote\x186 \x01(\v2\x15.ledgerline.v1.DemoteH\x00R\x06demote\x12<\n" +
+	"\vfollow_keys\x187 \x01(\v2\x19.ledgerline.v1.FollowKeysH\x00R\n" +
+	"followKeys\x12=\n" +
 	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12@\n" +
 	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12*\n" +
@@ -3170,8 +3478,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fseen_version\x18\x1b \x01(\x04R\vseenVersion\x12\x18\n" +
 	"\astamped\x18s \x01(\bR\astamped\x12&\n" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
-	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersionB\b\n" +
-	"\x06change\"\xed\x03\n" +
+	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1a\n" +
+	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
+	"\x06change\"\\\n" +
+	"\fFollowBackup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
+	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"l\n" +
+	"\aPromote\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"demoted_us\x18\x02 \x01(\x03R\tdemotedUs\x12,\n" +
+	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\"9\n" +
+	"\x06Demote\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\"7\n" +
+	"\n" +
+	"FollowKeys\x12)\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
@@ -3410,145 +3733,156 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
 	(*LimitAPIKey)(nil),          // 2: ledgerline.v1.LimitAPIKey
 	(*AlterRequest)(nil),         // 3: ledgerline.v1.AlterRequest
-	(*CreateTable)(nil),          // 4: ledgerline.v1.CreateTable
-	(*SetLabels)(nil),            // 5: ledgerline.v1.SetLabels
-	(*SetChanges)(nil),           // 6: ledgerline.v1.SetChanges
-	(*FinishRestore)(nil),        // 7: ledgerline.v1.FinishRestore
-	(*SetReplicas)(nil),          // 8: ledgerline.v1.SetReplicas
-	(*SetExpiry)(nil),            // 9: ledgerline.v1.SetExpiry
-	(*Reshard)(nil),              // 10: ledgerline.v1.Reshard
-	(*CreateIndex)(nil),          // 11: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),            // 12: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 13: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 14: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 15: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 16: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 17: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 18: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 19: ledgerline.v1.RevocationLists
-	(*NewSecretRequest)(nil),     // 20: ledgerline.v1.NewSecretRequest
-	(*NewSecretReply)(nil),       // 21: ledgerline.v1.NewSecretReply
-	(*RevokeReply)(nil),          // 22: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 23: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 24: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 25: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 26: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 27: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 28: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 29: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 30: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 31: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 32: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 33: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 34: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 35: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 36: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 37: ledgerline.v1.APIKey
-	(*FieldType)(nil),            // 38: ledgerline.v1.FieldType
-	(*Label)(nil),                // 39: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 40: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 41: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 42: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 43: ledgerline.v1.Index
-	(*Spread)(nil),               // 44: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 45: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 46: ledgerline.v1.Progress
-	(*Node)(nil),                 // 47: ledgerline.v1.Node
-	(*Disk)(nil),                 // 48: ledgerline.v1.Disk
-	(*Shard)(nil),                // 49: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 50: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 51: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 52: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 53: ledgerline.v1.TopRequest
-	(*Delta)(nil),                // 54: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 55: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 56: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 57: ledgerline.v1.TopReply
+	(*FollowBackup)(nil),         // 4: ledgerline.v1.FollowBackup
+	(*Promote)(nil),              // 5: ledgerline.v1.Promote
+	(*Demote)(nil),               // 6: ledgerline.v1.Demote
+	(*FollowKeys)(nil),           // 7: ledgerline.v1.FollowKeys
+	(*CreateTable)(nil),          // 8: ledgerline.v1.CreateTable
+	(*SetLabels)(nil),            // 9: ledgerline.v1.SetLabels
+	(*SetChanges)(nil),           // 10: ledgerline.v1.SetChanges
+	(*FinishRestore)(nil),        // 11: ledgerline.v1.FinishRestore
+	(*SetReplicas)(nil),          // 12: ledgerline.v1.SetReplicas
+	(*SetExpiry)(nil),            // 13: ledgerline.v1.SetExpiry
+	(*Reshard)(nil),              // 14: ledgerline.v1.Reshard
+	(*CreateIndex)(nil),          // 15: ledgerline.v1.CreateIndex
+	(*IndexName)(nil),            // 16: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 17: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 18: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 19: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 20: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 21: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 22: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 23: ledgerline.v1.RevocationLists
+	(*NewSecretRequest)(nil),     // 24: ledgerline.v1.NewSecretRequest
+	(*NewSecretReply)(nil),       // 25: ledgerline.v1.NewSecretReply
+	(*RevokeReply)(nil),          // 26: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 27: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 28: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 29: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 30: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 31: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 32: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 33: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 34: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 35: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 36: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 37: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 38: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 39: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 40: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 41: ledgerline.v1.APIKey
+	(*Following)(nil),            // 42: ledgerline.v1.Following
+	(*FieldType)(nil),            // 43: ledgerline.v1.FieldType
+	(*Label)(nil),                // 44: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 45: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 46: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 47: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 48: ledgerline.v1.Index
+	(*Spread)(nil),               // 49: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 50: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 51: ledgerline.v1.Progress
+	(*Node)(nil),                 // 52: ledgerline.v1.Node
+	(*Disk)(nil),                 // 53: ledgerline.v1.Disk
+	(*Shard)(nil),                // 54: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 55: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 56: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 57: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 58: ledgerline.v1.TopRequest
+	(*Delta)(nil),                // 59: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 60: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 61: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 62: ledgerline.v1.TopReply
 }
 var file_api_admin_proto_depIdxs = []int32{
-	4,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
-	11, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	12, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	12, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	12, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	13, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	8,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	10, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
-	9,  // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
-	5,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
-	6,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
-	7,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
-	37, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	2,  // 13: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	38, // 14: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	39, // 15: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
-	11, // 16: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	40, // 17: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	41, // 18: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	39, // 19: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	40, // 20: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	40, // 21: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	12, // 22: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	42, // 23: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	12, // 24: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	43, // 25: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	44, // 26: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	45, // 27: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	18, // 28: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	45, // 29: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 30: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	25, // 31: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	28, // 32: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	33, // 33: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	15, // 34: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	46, // 35: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	47, // 36: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	48, // 37: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	31, // 38: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	30, // 39: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	29, // 40: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	32, // 41: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	32, // 42: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	49, // 43: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	50, // 44: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	35, // 45: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 46: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 47: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	12, // 48: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	46, // 49: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	16, // 50: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	51, // 51: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	26, // 52: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	34, // 53: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	52, // 54: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	19, // 55: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	20, // 56: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	23, // 57: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	53, // 58: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	54, // 59: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	14, // 60: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	15, // 61: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	46, // 62: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	17, // 63: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	55, // 64: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	27, // 65: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	36, // 66: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	56, // 67: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	22, // 68: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	21, // 69: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	24, // 70: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	57, // 71: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	59, // [59:72] is the sub-list for method output_type
-	46, // [46:59] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
+	15, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
+	16, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	16, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	16, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	17, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	12, // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
+	14, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
+	13, // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
+	9,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
+	10, // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
+	11, // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
+	4,  // 12: ledgerline.v1.AlterRequest.follow_backup:type_name -> ledgerline.v1.FollowBackup
+	5,  // 13: ledgerline.v1.AlterRequest.promote:type_name -> ledgerline.v1.Promote
+	6,  // 14: ledgerline.v1.AlterRequest.demote:type_name -> ledgerline.v1.Demote
+	7,  // 15: ledgerline.v1.AlterRequest.follow_keys:type_name -> ledgerline.v1.FollowKeys
+	41, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	2,  // 17: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
+	42, // 18: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
+	41, // 19: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
+	43, // 20: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	44, // 21: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	15, // 22: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	45, // 23: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	46, // 24: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	44, // 25: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	45, // 26: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	45, // 27: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	16, // 28: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	47, // 29: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	16, // 30: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	48, // 31: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	49, // 32: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	50, // 33: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	22, // 34: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	50, // 35: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 36: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	29, // 37: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	32, // 38: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	37, // 39: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	19, // 40: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	51, // 41: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	52, // 42: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	53, // 43: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	35, // 44: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	34, // 45: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	33, // 46: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	36, // 47: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	36, // 48: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	54, // 49: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	55, // 50: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	39, // 51: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 52: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 53: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	16, // 54: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	51, // 55: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	20, // 56: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	56, // 57: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	30, // 58: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	38, // 59: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	57, // 60: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	23, // 61: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	24, // 62: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	27, // 63: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	58, // 64: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	59, // 65: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	18, // 66: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	19, // 67: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	51, // 68: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	21, // 69: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	60, // 70: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	31, // 71: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	40, // 72: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	61, // 73: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	26, // 74: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	25, // 75: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	28, // 76: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	62, // 77: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	65, // [65:78] is the sub-list for method output_type
+	52, // [52:65] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3580,21 +3914,25 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_SetLabels)(nil),
 		(*AlterRequest_SetChanges)(nil),
 		(*AlterRequest_FinishRestore)(nil),
+		(*AlterRequest_FollowBackup)(nil),
+		(*AlterRequest_Promote)(nil),
+		(*AlterRequest_Demote)(nil),
+		(*AlterRequest_FollowKeys)(nil),
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
 		(*AlterRequest_LimitApiKey)(nil),
 		(*AlterRequest_SuspendApiKeys)(nil),
 		(*AlterRequest_EnableApiKey)(nil),
 	}
-	file_api_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -949,7 +949,9 @@ type Progress struct {
 	// When the catalog heard this.
 	HeardMs int64 `protobuf:"varint,5,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	// For the catalog alone: whose credentials have noted a consumer's, or 0 if that is not known.
-	Owner         uint64 `protobuf:"varint,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner uint64 `protobuf:"varint,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	// In place of all the others, from a standby's follower.
+	Standby       *StandbyStep `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1028,75 @@ func (x *Progress) GetOwner() uint64 {
 	return 0
 }
 
+func (x *Progress) GetStandby() *StandbyStep {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+// StandbyStep moves a standby on. Neither time ever goes back, so a step may arrive late or twice.
+type StandbyStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in Following, where the second is the last of the cuts.
+	Follower      uint64 `protobuf:"fixed64,1,opt,name=follower,proto3" json:"follower,omitempty"`
+	CutUs         int64  `protobuf:"varint,2,opt,name=cut_us,json=cutUs,proto3" json:"cut_us,omitempty"`
+	ApplyingUs    int64  `protobuf:"varint,3,opt,name=applying_us,json=applyingUs,proto3" json:"applying_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyStep) Reset() {
+	*x = StandbyStep{}
+	mi := &file_api_changes_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyStep) ProtoMessage() {}
+
+func (x *StandbyStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_changes_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyStep.ProtoReflect.Descriptor instead.
+func (*StandbyStep) Descriptor() ([]byte, []int) {
+	return file_api_changes_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StandbyStep) GetFollower() uint64 {
+	if x != nil {
+		return x.Follower
+	}
+	return 0
+}
+
+func (x *StandbyStep) GetCutUs() int64 {
+	if x != nil {
+		return x.CutUs
+	}
+	return 0
+}
+
+func (x *StandbyStep) GetApplyingUs() int64 {
+	if x != nil {
+		return x.ApplyingUs
+	}
+	return 0
+}
+
 // LoadRequest gives records to a table that does not serve yet. A key that has one already keeps it. From format 6 on
 // the answer is a WriteReply, with the load's token and the shard's latest version. A request without records only asks for that.
 type LoadRequest struct {
@@ -1043,7 +1114,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_changes_proto_msgTypes[10]
+	mi := &file_api_changes_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1126,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[10]
+	mi := &file_api_changes_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1139,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{10}
+	return file_api_changes_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LoadRequest) GetTable() TableID {
@@ -1187,7 +1258,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
 	"\x05pasts\x18\a \x03(\x04R\x05pasts\x12\x12\n" +
-	"\x04eras\x18\b \x01(\rR\x04eras\"\x9b\x01\n" +
+	"\x04eras\x18\b \x01(\rR\x04eras\"\xd1\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1195,7 +1266,13 @@ const file_api_changes_proto_rawDesc = "" +
 	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x15\n" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x19\n" +
 	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
-	"\x05owner\x18\x06 \x01(\x04R\x05owner\"\x96\x01\n" +
+	"\x05owner\x18\x06 \x01(\x04R\x05owner\x124\n" +
+	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"a\n" +
+	"\vStandbyStep\x12\x1a\n" +
+	"\bfollower\x18\x01 \x01(\x06R\bfollower\x12\x15\n" +
+	"\x06cut_us\x18\x02 \x01(\x03R\x05cutUs\x12\x1f\n" +
+	"\vapplying_us\x18\x03 \x01(\x03R\n" +
+	"applyingUs\"\x96\x01\n" +
 	"\vLoadRequest\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x122\n" +
@@ -1215,7 +1292,7 @@ func file_api_changes_proto_rawDescGZIP() []byte {
 }
 
 var file_api_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_changes_proto_goTypes = []any{
 	(ChangesRequest_Start)(0),   // 0: ledgerline.v1.ChangesRequest.Start
 	(*ChangesRequest)(nil),      // 1: ledgerline.v1.ChangesRequest
@@ -1228,7 +1305,8 @@ var file_api_changes_proto_goTypes = []any{
 	(*ShardChangesRequest)(nil), // 8: ledgerline.v1.ShardChangesRequest
 	(*ShardChangesReply)(nil),   // 9: ledgerline.v1.ShardChangesReply
 	(*Progress)(nil),            // 10: ledgerline.v1.Progress
-	(*LoadRequest)(nil),         // 11: ledgerline.v1.LoadRequest
+	(*StandbyStep)(nil),         // 11: ledgerline.v1.StandbyStep
+	(*LoadRequest)(nil),         // 12: ledgerline.v1.LoadRequest
 }
 var file_api_changes_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.ChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
@@ -1242,11 +1320,12 @@ var file_api_changes_proto_depIdxs = []int32{
 	5,  // 8: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
 	6,  // 9: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
 	4,  // 10: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 11: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_changes_proto_init() }
@@ -1261,7 +1340,7 @@ func file_api_changes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_changes_proto_rawDesc), len(file_api_changes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

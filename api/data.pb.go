@@ -131,6 +131,8 @@ const (
 	Error_OTHER_SEGMENT Error_Reason = 20
 	// With INVALID: the request uses a feature that the cluster gets once all its nodes have been upgraded.
 	Error_NEEDS_UPGRADE Error_Reason = 21
+	// With INVALID or NOT_CURRENT: the table is a standby's, or its cluster has been demoted. Ask the other cluster.
+	Error_STANDBY Error_Reason = 50
 	// With CONDITION_FAILED, from a change to the catalog: its table no longer has `if_table_version`.
 	Error_TABLE_CHANGED Error_Reason = 116
 	// With INVALID, from a transaction: an earlier part has the same key.
@@ -158,6 +160,7 @@ var (
 		9:   "RECORD_TOO_LARGE",
 		20:  "OTHER_SEGMENT",
 		21:  "NEEDS_UPGRADE",
+		50:  "STANDBY",
 		116: "TABLE_CHANGED",
 		195: "KEY_TWICE",
 		196: "ID_REUSED",
@@ -177,6 +180,7 @@ var (
 		"RECORD_TOO_LARGE":      9,
 		"OTHER_SEGMENT":         20,
 		"NEEDS_UPGRADE":         21,
+		"STANDBY":               50,
 		"TABLE_CHANGED":         116,
 		"KEY_TWICE":             195,
 		"ID_REUSED":             196,
@@ -275,7 +279,7 @@ type Error struct {
 	// The refusal is in the shard's log, or follows from it, so it is final for every try of this request id.
 	// With INDEX_NOT_READY to a query: no copy of the catalog can know better.
 	Logged bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
-	// With NOT_CURRENT.
+	// With NOT_CURRENT, and with a standby's NOT_FOUND.
 	LagMs *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// With NOT_LEADER: this node is sick or cut off, so it is unlikely to lead any other shard either.
 	Avoid  bool         `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
@@ -484,7 +488,9 @@ type WriteRequest struct {
 	// Stamped ids that differ only in that time name one write. It takes effect once if they are within eight minutes of each other.
 	Stamped bool `protobuf:"varint,30,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// Only in a transaction: an update or a delete that finds no record does nothing, instead of failing with NOT_FOUND.
-	MayBeAbsent   bool `protobuf:"varint,195,opt,name=may_be_absent,json=mayBeAbsent,proto3" json:"may_be_absent,omitempty"`
+	MayBeAbsent bool `protobuf:"varint,195,opt,name=may_be_absent,json=mayBeAbsent,proto3" json:"may_be_absent,omitempty"`
+	// Only for `ledgerline restore --follow`: the secret number by which a standby's tables take its writes.
+	Follower      uint64 `protobuf:"fixed64,50,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +644,13 @@ func (x *WriteRequest) GetMayBeAbsent() bool {
 	return false
 }
 
+func (x *WriteRequest) GetFollower() uint64 {
+	if x != nil {
+		return x.Follower
+	}
+	return 0
+}
+
 type WriteReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version LSN                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -760,9 +773,11 @@ func (x *GetRequest) GetKey() []byte {
 }
 
 type GetReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Version       LSN                    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Record  []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Version LSN                    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Only from a standby: the record may lack the writes of so long before the call.
+	LagMs         *uint32 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +822,13 @@ func (x *GetReply) GetRecord() []byte {
 func (x *GetReply) GetVersion() LSN {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *GetReply) GetLagMs() uint32 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
 	}
 	return 0
 }
@@ -2914,7 +2936,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xdf\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xec\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2953,7 +2975,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\xb5\x02\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xc2\x02\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2967,14 +2989,15 @@ const file_api_data_proto_rawDesc = "" +
 	"\x13NUMBER_OUT_OF_RANGE\x10\b\x12\x14\n" +
 	"\x10RECORD_TOO_LARGE\x10\t\x12\x11\n" +
 	"\rOTHER_SEGMENT\x10\x14\x12\x11\n" +
-	"\rNEEDS_UPGRADE\x10\x15\x12\x11\n" +
+	"\rNEEDS_UPGRADE\x10\x15\x12\v\n" +
+	"\aSTANDBY\x102\x12\x11\n" +
 	"\rTABLE_CHANGED\x10t\x12\x0e\n" +
 	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
 	"\tID_REUSED\x10\xc4\x01\x12\x10\n" +
 	"\vRECORD_BUSY\x10\xc5\x01\x12\x1a\n" +
 	"\x15TRANSACTION_TOO_LARGE\x10\xc6\x01B\t\n" +
 	"\a_lag_msB\a\n" +
-	"\x05_item\"\x86\x05\n" +
+	"\x05_item\"\xa2\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1e.ledgerline.v1.WriteRequest.OpR\x02op\x12\x10\n" +
@@ -2996,7 +3019,8 @@ const file_api_data_proto_rawDesc = "" +
 	"return_old\x18\x0e \x01(\bR\treturnOld\x12*\n" +
 	"\x11return_on_failure\x18\x0f \x01(\bR\x0freturnOnFailure\x12\x18\n" +
 	"\astamped\x18\x1e \x01(\bR\astamped\x12#\n" +
-	"\rmay_be_absent\x18\xc3\x01 \x01(\bR\vmayBeAbsent\"0\n" +
+	"\rmay_be_absent\x18\xc3\x01 \x01(\bR\vmayBeAbsent\x12\x1a\n" +
+	"\bfollower\x182 \x01(\x06R\bfollower\"0\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -3014,10 +3038,12 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"E\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"l\n" +
 	"\bGetReply\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"@\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x1a\n" +
+	"\x06lag_ms\x18\x03 \x01(\rH\x00R\x05lagMs\x88\x01\x01B\t\n" +
+	"\a_lag_ms\"@\n" +
 	"\x0fBatchGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"C\n" +
 	"\rBatchGetReply\x122\n" +
@@ -3366,6 +3392,7 @@ func file_api_data_proto_init() {
 	file_api_ids_proto_init()
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}

@@ -85,6 +85,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.ReturnOnFailure = m.ReturnOnFailure
 	r.Stamped = m.Stamped
 	r.MayBeAbsent = m.MayBeAbsent
+	r.Follower = m.Follower
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -187,6 +188,10 @@ func (m *GetReply) CloneVT() *GetReply {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Record = tmpBytes
+	}
+	if rhs := m.LagMs; rhs != nil {
+		tmpVal := *rhs
+		r.LagMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1087,6 +1092,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if this.Stamped != that.Stamped {
 		return false
 	}
+	if this.Follower != that.Follower {
+		return false
+	}
 	if this.MayBeAbsent != that.MayBeAbsent {
 		return false
 	}
@@ -1160,6 +1168,9 @@ func (this *GetReply) EqualVT(that *GetReply) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if p, q := this.LagMs, that.LagMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2450,6 +2461,14 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.Follower != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Follower))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Stamped {
 		i--
 		if m.Stamped {
@@ -2729,6 +2748,11 @@ func (m *GetReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LagMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -4969,6 +4993,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Stamped {
 		n += 3
 	}
+	if m.Follower != 0 {
+		n += 10
+	}
 	if m.MayBeAbsent {
 		n += 3
 	}
@@ -5031,6 +5058,9 @@ func (m *GetReply) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.LagMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6712,6 +6742,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stamped = bool(v != 0)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follower", wireType)
+			}
+			m.Follower = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Follower = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 195:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayBeAbsent", wireType)
@@ -7119,6 +7159,26 @@ func (m *GetReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LagMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,6 +77,13 @@ func describeAlter(req *api.AlterRequest) (action, detail string) {
 		}
 		return "create_api_key", fmt.Sprintf("%s (%s): %s, expires %s", key.Name, fingerprint(key.Hash), strings.Join(grants, " "), auth.FormatExpiry(key))
 	}
+	if followed := req.GetFollowKeys(); followed != nil {
+		var keys []string
+		for _, key := range followed.Keys {
+			keys = append(keys, fmt.Sprintf("%s (%s)", key.GetName(), fingerprint(key.GetHash())))
+		}
+		return "follow_keys", strings.Join(keys, ", ")
+	}
 	if spread := req.GetSpread(); spread != nil {
 		return "spread", asJSON(&api.DeclareSpread{Name: spread.Name, Width: spread.Width})
 	}

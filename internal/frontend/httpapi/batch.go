@@ -136,7 +136,7 @@ func (r batchGetReply) appendJSON(dst []byte) []byte {
 		if result.Error != nil {
 			return appendError(dst, public(result.Error, api.Error_UNAVAILABLE))
 		}
-		return row{result.Reply.Record, result.Reply.Version}.appendJSON(dst)
+		return rowOf(result.Reply).appendJSON(dst)
 	}), '}')
 }
 

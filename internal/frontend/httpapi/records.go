@@ -21,6 +21,15 @@ type getBody struct {
 type row struct {
 	record  record.Doc
 	version api.LSN
+	// lag is only for a standby's answer to a get.
+	lag *uint32
+}
+
+func rowOf(reply *api.GetReply) row {
+	if reply == nil {
+		return row{}
+	}
+	return row{reply.Record, reply.Version, reply.LagMs}
 }
 
 func (r row) size() int { return len(r.record) }
@@ -30,12 +39,15 @@ func (r row) appendJSON(dst []byte) []byte {
 	if r.version != 0 {
 		dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(r.version), 10)
 	}
+	if r.lag != nil {
+		dst = strconv.AppendUint(append(dst, `,"lag_ms":`...), uint64(*r.lag), 10)
+	}
 	return append(dst, '}')
 }
 
 func (s server) get(c call, t target, b getBody) {
 	s.backend.GetThen(c.ctx, &api.GetRequest{Table: t.table, Key: b.Key}, func(reply *api.GetReply, err error) {
-		c.answer(row{reply.GetRecord(), reply.GetVersion()}, err)
+		c.answer(rowOf(reply), err)
 	})
 }
 
@@ -139,7 +151,7 @@ func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
 	})
 	return page{
 		records: reply.GetRecords(), versions: reply.GetVersions(), cursor: base64.RawURLEncoding.EncodeToString(reply.GetCursor()),
-		count: reply.GetCount(), showCount: b.Count, lag: cmp.Or(reply, &api.ScanReply{}).LagMs, showLag: t.index != "",
+		count: reply.GetCount(), showCount: b.Count, lag: cmp.Or(reply, &api.ScanReply{}).LagMs, showLag: t.index != "" || reply.GetLagMs() > 0,
 		stoppedEarly: reply.GetStoppedEarly(), inexact: reply.GetInexact(),
 	}, err
 }

@@ -143,7 +143,9 @@ func (r Rights) Check(table string, right api.Grant_Right) *api.Error {
 func Altered(req *api.AlterRequest) string {
 	switch c := req.Change.(type) {
 	case *api.AlterRequest_CreateTable:
-		return c.CreateTable.GetName()
+		if c.CreateTable.GetOrigin().GetFollower() == 0 {
+			return c.CreateTable.GetName()
+		}
 	case *api.AlterRequest_DropTable:
 		return c.DropTable
 	case *api.AlterRequest_CreateIndex:

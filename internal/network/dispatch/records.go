@@ -75,7 +75,7 @@ func (k *call) setWrite(req *api.WriteRequest, id []byte) {
 func copyWrite(into, req *api.WriteRequest, id []byte) *api.WriteRequest {
 	*into = api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
-		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
+		RequestId: id, Retry: req.Retry, Stamped: req.Stamped, Follower: req.Follower,
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,
 		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
 	}

@@ -39,6 +39,11 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: h.tryElsewhere()})
 		return
 	}
+	answer, refusal := h.asStandby(id, req, respond)
+	if refusal != nil {
+		respond(&wire.Reply{Error: refusal})
+		return
+	}
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
 		if h.stuck.Load() && req.NextHop == 0 {
@@ -48,7 +53,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		return
 	}
 	now := h.cfg.Clock.Now()
-	s := w.newSubmission(id, req, respond)
+	s := w.newSubmission(id, req, answer)
 	r := shard.NewRequest(req, shard.Address{}, now+timeoutOf(req), s.onReply)
 	r.Timeline.Arrive(now)
 	r.Cancelled, r.Memory, r.Causes = cancelled, h.cfg.Memory, w.lane.Causes()

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -33,6 +34,8 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 		return w.misfit
 	case w.repair != nil:
 		return l.addRepair(w, old)
+	case (l.table.Standby != nil || w.Follower != 0) && !l.follows(w.Follower):
+		return l.refuseOnStandby(w)
 	}
 	if err := w.checkConditions(l.evaluator(), old); err != nil || w.Op == api.WriteRequest_CHECK {
 		return err
@@ -120,4 +123,16 @@ func (l *leader) makeRecord(w *write, old *wire.Stored) *api.Error {
 		}
 	}
 	return nil
+}
+
+// follows reports whether a write is from the one follower that the logged definition names.
+func (l *leader) follows(follower uint64) bool {
+	return follower != 0 && schema.FollowerDigest(follower) == l.table.Standby.GetFollower()
+}
+
+func (l *leader) refuseOnStandby(w *write) *api.Error {
+	if w.Follower != 0 {
+		return api.Errorf(api.Error_CONDITION_FAILED, "table %q has another follower, or has been promoted", l.table.Name).Because(api.Error_STANDBY)
+	}
+	return topology.ReadOnly(l.table)
 }

@@ -29,7 +29,7 @@ func (l *leader) createAPIKey(e *edit, key *api.APIKey) *api.Error {
 	}
 	e.last.ApiKey++
 	key = key.CloneVT()
-	key.Id, key.Suspended = e.last.ApiKey, false
+	key.Id, key.Suspended, key.Followed = e.last.ApiKey, false, false
 	e.apiKeys[key.Id] = key
 	l.term.Log().Info("API key created", "name", key.Name)
 	return nil
@@ -53,6 +53,7 @@ func (l *leader) revokeAPIKey(e *edit, name string, outcome *wire.AlterOutcome) 
 		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", name)
 	}
 	e.apiKeys[key.Id], outcome.Version = nil, e.version
+	l.noteRevoked(e, key)
 	l.term.Log().Info("API key revoked", "name", name)
 	return nil
 }

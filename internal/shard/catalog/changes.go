@@ -25,7 +25,11 @@ func (l *leader) setChanges(e *edit, c *api.SetChanges, subject *wire.AlterOutco
 		return shard.AsError(err)
 	}
 	subject.Table = t.Id
-	if asked := withKeptSize(c.Retention, t.Changes); !asked.EqualVT(t.Changes) {
+	if t.Standby.GetFollower() != 0 { // A feed of the follower's writes would not be one of the table's.
+		if asked := withKeptSize(c.Retention, t.Standby.Changes); !asked.EqualVT(t.Standby.Changes) {
+			e.table(t.Id).Standby.Changes = asked
+		}
+	} else if asked := withKeptSize(c.Retention, t.Changes); !asked.EqualVT(t.Changes) {
 		e.table(t.Id).Changes = asked
 	}
 	return nil
@@ -52,6 +56,9 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 	}
 	next := e.table(t.Id)
 	next.Restoring, next.Expires, next.Changes, next.MinShards = false, c.Expires, c.Changes, min(c.MinShards, next.MinShards)
+	if next.Standby != nil {
+		next.Changes, next.Standby.Changes = nil, c.Changes
+	}
 	next.CreatedShards = cmp.Or(min(c.CreatedShards, schema.MaxShards), next.CreatedShards)
 	l.term.Log().Info("table restored", "table", t.Name, "from", c.From)
 	return nil

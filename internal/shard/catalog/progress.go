@@ -46,6 +46,10 @@ func progressRow(p *api.Progress) []byte {
 func compareProgress(a, b *api.Progress) int { return bytes.Compare(progressRow(a), progressRow(b)) }
 
 func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
+	if told.Standby != nil && told.Table == "" {
+		l.noteStandbyStep(r, told.Standby)
+		return
+	}
 	if l.noting == nil {
 		l.noted, l.noting = l.machine.progress, map[noter]int{}
 	}

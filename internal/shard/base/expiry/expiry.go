@@ -48,7 +48,7 @@ type Shard interface {
 	Table() *api.Table
 	// Rows returns how many records the shard has.
 	Rows() uint64
-	// TakesWrites is false while the table is being restored or dropped, and once the records belong to children.
+	// TakesWrites is false while the table is being restored or dropped, on a standby, and once the records belong to children.
 	TakesWrites() bool
 	// DeleteExpired deletes a record on the condition that the time in its field is still no later than now.
 	// It fails with RECORD_BUSY rather than wait long for an undecided transaction.

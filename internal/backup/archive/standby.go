@@ -1,0 +1,31 @@
+package archive
+
+import (
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// Key is an API key as JSON. It has the hash of its secret.
+type Key struct{ *api.APIKey }
+
+// MarshalJSON implements json.Marshaler.
+func (k Key) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.APIKey)
+}
+
+// UnmarshalJSON refuses a restriction that this program does not know, and so could not keep.
+func (k *Key) UnmarshalJSON(text []byte) error {
+	k.APIKey = &api.APIKey{}
+	return protojson.Unmarshal(text, k.APIKey)
+}
+
+// Equal reports whether two keys are the same in all respects.
+func (k Key) Equal(other Key) bool { return k.EqualVT(other.APIKey) }
+
+// Promotion is as api.Promotion.
+type Promotion struct {
+	Cluster   uint64 `json:"cluster,string"`
+	CutUs     int64  `json:"cut_us"`
+	DemotedUs int64  `json:"demoted_us,omitempty"`
+}

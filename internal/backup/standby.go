@@ -1,0 +1,296 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// A standby is a cluster whose tables a follower takes from one cut of a backup to the next. The follower keeps nothing that
+// the catalog lacks, so any other can take its place at any moment:
+//
+//  1. It has the tables refuse all writes but its own. So none that an earlier follower has sent can arrive late.
+//  2. It notes the backup's last cut as being applied, and gives each key that has changed since the last whole cut its
+//     last record. That is right whatever part of an earlier attempt the tables have.
+//  3. It notes that cut as whole, and goes back to 2. If a write is left in doubt, it goes back to 1.
+//
+// Promote is such a follower, which stops after 3. model/standby.pml checks these rules.
+
+const (
+	// pollInterval is how often a follower that has caught up reads the manifest.
+	pollInterval = 100 * time.Millisecond
+	// failurePause follows a step that has failed, and the same failure is told again after repeatWarning.
+	failurePause, repeatWarning = time.Second, time.Minute
+)
+
+// ErrTakenOver ends a follower whose standby has got another, or has been promoted.
+var ErrTakenOver = errors.New("`ledgerline promote` or another `ledgerline restore --follow` has taken over the standby")
+
+// errOtherBackup is no reason to try again.
+var errOtherBackup = errors.New("the place now has another backup than the one that the standby follows")
+
+// FollowOptions may be left zero, but for Place.
+type FollowOptions struct {
+	// Place is where the backup is, for `ledgerline promote` to open. Every client of the standby can read it.
+	Place string
+	// Replace allows the dropping of tables that are another backup's, or that have writes which the backup lacks.
+	Replace bool
+	// These are as in RestoreOptions.
+	Shards, Workers int
+	MemoryBytes     int64
+	Progress        func(step string, done, total int64)
+	// Reached is told of each cut that all tables have.
+	Reached func(cut time.Time)
+	// Warn is told of what goes wrong without stopping the follower.
+	Warn func(error)
+}
+
+// follower's methods are for one goroutine, but where they say otherwise.
+type follower struct {
+	FollowOptions
+	client    *client.Client
+	store     store.Store
+	backup    uint64
+	promoting bool
+	// secret is what its writes bear, and digest is what the catalog has of that. proposed is the digest that it last asked for.
+	secret, digest, proposed uint64
+	// fenced says that every shard has logged the digest, and that no write under it is in doubt.
+	fenced bool
+	// keys are the API keys that it last gave the standby, unless it has yet to.
+	keys *[]archive.Key
+}
+
+func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options FollowOptions) *follower {
+	options.Workers, options.MemoryBytes = cmp.Or(options.Workers, DefaultWorkers), cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	if options.Reached == nil {
+		options.Reached = func(time.Time) {}
+	}
+	if options.Warn == nil {
+		options.Warn = func(error) {}
+	}
+	return &follower{FollowOptions: options, client: c, store: s, backup: m.ID}
+}
+
+// Follow restores a backup, and then keeps up with it until the context ends or it is taken over.
+func Follow(ctx context.Context, c *client.Client, s store.Store, options FollowOptions) error {
+	m, err := archive.Load(ctx, s)
+	if err != nil {
+		return err
+	}
+	view, err := readCatalog(ctx, c)
+	if err != nil {
+		return err
+	}
+	f := newFollower(c, s, m, options)
+	if err := f.mayBegin(view, m); err != nil {
+		return err
+	}
+	if view.Role().GetDemotion() != nil { // Its own backup would keep the dropped tables on its disks.
+		if _, err := ReleaseAll(ctx, c); err != nil {
+			return err
+		}
+	}
+	if err := f.fence(ctx, view, m); err != nil {
+		return err
+	}
+	var warned string
+	var warnedAt time.Time
+	for tried := int64(0); ctx.Err() == nil; {
+		if m, err = f.load(ctx); err == nil && (m.ThroughUs > tried || time.Since(warnedAt) >= failurePause) {
+			// With no new cut, this still finds out about a takeover, and mends an index.
+			tried, err = m.ThroughUs, f.step(ctx, m)
+			if err == nil {
+				warned, warnedAt = "", time.Now()
+				continue
+			}
+		}
+		switch {
+		case err == nil:
+			sleep(ctx, pollInterval)
+		case ctx.Err() != nil:
+		case errors.Is(err, ErrTakenOver), errors.Is(err, errOtherBackup), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthenticated):
+			return err
+		default:
+			if err.Error() != warned || time.Since(warnedAt) >= repeatWarning {
+				warned, warnedAt = err.Error(), time.Now()
+				f.Warn(fmt.Errorf("%w; trying again", err))
+			}
+			tried = 0
+			sleep(ctx, failurePause)
+			if view, err := readCatalog(ctx, c); err == nil && f.takenOver(view) { // The store may be what has failed.
+				return ErrTakenOver
+			}
+		}
+	}
+	return nil
+}
+
+// mayBegin refuses to follow where that would cost writes or tables that the backup lacks.
+func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
+	following, demotion := view.Role().GetFollowing(), view.Role().GetDemotion()
+	switch {
+	case m.Cluster == view.Cluster:
+		return fmt.Errorf("%v has a backup of this very cluster; give --addr of the cluster that is to be the standby", f.store)
+	case following.GetPromoting():
+		return errors.New("this standby is being promoted; if that was interrupted, run `ledgerline promote` again")
+	case following != nil && following.Backup != m.ID && !f.Replace:
+		return fmt.Errorf("this cluster is a standby of another backup, at %q; add --replace to drop its tables and follow this one", following.Place)
+	case demotion != nil && demotion.SavedAt == "":
+		return errors.New("no backup is known to have this cluster's last writes; run `ledgerline demote` again")
+	}
+	if err := m.Complete(f.store); err != nil {
+		return err
+	}
+	if demotion != nil && !f.Replace {
+		switch from := m.Promoted; {
+		case from == nil || from.Cluster != view.Cluster:
+			return fmt.Errorf("the backup at %v is not of a cluster that took over from this one; "+
+				"to drop this one's tables all the same, which the backup at %q has, add --replace", f.store, demotion.SavedAt)
+		case from.DemotedUs != demotion.SinceUs:
+			return fmt.Errorf("the other cluster took over as of %s, and lacks any writes that this one took later; "+
+				"save them with `ledgerline backup changes --from PLACE --after %[1]s`, where PLACE is %q, and then run this again with --replace",
+				archive.Moment(from.CutUs), demotion.SavedAt)
+		}
+	}
+	_, err := f.copies(view, m)
+	return err
+}
+
+// copies returns those of the last cut, unless the cluster has a table of its own in the place of one.
+func (f *follower) copies(view *topology.View, m *archive.Manifest) ([]*archive.Copy, error) {
+	_, copies, err := m.Choose(f.store, m.ThroughUs, nil)
+	for _, c := range copies {
+		if t := view.TableNamed(c.Table); t != nil && t.Standby == nil && !t.Dropping {
+			return nil, fmt.Errorf("the cluster has a table %q that takes writes; to make a standby of a cluster that has served, "+
+				"run `ledgerline demote` there first", t.Name)
+		}
+	}
+	return copies, err
+}
+
+func (f *follower) load(ctx context.Context) (*archive.Manifest, error) {
+	m, err := archive.Load(ctx, f.store)
+	if err == nil && m.ID != f.backup {
+		return nil, fmt.Errorf("%v: %w", f.store, errOtherBackup)
+	}
+	return m, err
+}
+
+func (f *follower) takenOver(view *topology.View) bool {
+	has := view.Role().GetFollowing().GetFollower()
+	return has == 0 || has != f.digest && has != f.proposed
+}
+
+// fence is step 1.
+func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Manifest) error {
+	if has := view.Role().GetFollowing().GetFollower(); has == f.proposed {
+		f.digest = has
+	}
+	if f.proposed == f.digest { // Otherwise the last request may yet arrive, so this one must be the same.
+		f.secret = rand.Uint64() | 1
+		f.proposed = schema.FollowerDigest(f.secret)
+	}
+	following := &api.Following{Backup: m.ID, Cluster: m.Cluster, Place: f.Place, Follower: f.proposed, Promoting: f.promoting}
+	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
+	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})
+	if f.fenced = err == nil; f.fenced {
+		f.digest = f.proposed
+	}
+	return asTakeover(err)
+}
+
+func asTakeover(err error) error {
+	if e, _ := errors.AsType[*api.Error](err); e.GetCode() == api.Error_CONDITION_FAILED && e.Reason == api.Error_STANDBY {
+		return ErrTakenOver
+	}
+	return err
+}
+
+// alter is safe for concurrent use.
+func (f *follower) alter(ctx context.Context, req *api.AlterRequest) error {
+	req.Follower = f.digest
+	return asTakeover(alter(ctx, f.client, req))
+}
+
+func (f *follower) note(ctx context.Context, cutUs, applyingUs int64) error {
+	step := &api.Progress{Standby: &api.StandbyStep{Follower: f.digest, CutUs: cutUs, ApplyingUs: applyingUs}}
+	return asTakeover(persist(ctx, func() error { return f.client.NoteProgress(ctx, step) }))
+}
+
+// step takes the standby to a manifest's last cut.
+func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
+	view, err := readCatalog(ctx, f.client)
+	if err != nil {
+		return err
+	}
+	if f.takenOver(view) {
+		return ErrTakenOver
+	}
+	if !f.fenced {
+		if err := f.fence(ctx, view, m); err != nil {
+			return err
+		}
+		return f.step(ctx, m)
+	}
+	following := view.Role().Following
+	fromUs := topology.LastCutUs(following)
+	if begunUs := max(fromUs, following.ApplyingUs); m.ThroughUs < begunUs {
+		return fmt.Errorf("the backup at %v ends at %s, but the standby has already had its changes up to %s", f.store,
+			archive.Moment(m.ThroughUs), archive.Moment(begunUs))
+	}
+	// A revocation must not wait for a long restore.
+	if err := f.followKeys(ctx, m); err != nil {
+		return err
+	}
+	copies, err := f.copies(view, m)
+	if err != nil {
+		return err
+	}
+	if m.ThroughUs > fromUs {
+		if err := f.note(ctx, 0, m.ThroughUs); err != nil {
+			return err
+		}
+	}
+	tables, err := f.matchTables(ctx, view, m, copies)
+	if err != nil {
+		return asTakeover(err)
+	}
+	if err := f.advanceAll(ctx, tables, m.ThroughUs); err != nil {
+		return asTakeover(err)
+	}
+	if m.ThroughUs > fromUs {
+		if err := f.note(ctx, m.ThroughUs, 0); err != nil {
+			return err
+		}
+		f.Reached(time.UnixMicro(m.ThroughUs))
+	}
+	return nil
+}
+
+func (f *follower) followKeys(ctx context.Context, m *archive.Manifest) error {
+	if f.keys != nil && slices.EqualFunc(*f.keys, m.APIKeys, archive.Key.Equal) {
+		return nil
+	}
+	keys := &api.FollowKeys{}
+	for _, key := range m.APIKeys {
+		keys.Keys = append(keys.Keys, key.APIKey)
+	}
+	f.keys = nil
+	if err := f.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_FollowKeys{FollowKeys: keys}}); err != nil {
+		f.fenced = false // It may yet arrive, after a later one.
+		return err
+	}
+	f.keys = &m.APIKeys
+	return nil
+}

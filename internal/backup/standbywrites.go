@@ -1,0 +1,250 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// A standby's records change by ordinary writes, so its indexes keep their promises. The writes of one cut have no order,
+// and one that takes a unique value may come before the one that gives it up. It is refused, and made afterwards. Records that
+// have swapped their values can only change together, in a transaction.
+
+const (
+	// handoversAtOnce bounds the calls for the writes that have had to wait.
+	handoversAtOnce = 256
+	overloadPause   = 20 * time.Millisecond
+)
+
+// errInDoubt says that a write or a change may yet take effect.
+var errInDoubt = errors.New("the standby has left a change in doubt")
+
+// applyChanges gives each key that has changed its last record. If the table's indexes refuse that, they make way and are
+// built again. That takes a ring of records too large for a transaction, or an index that the other cluster was without for a while.
+func (f *follower) applyChanges(ctx context.Context, t followed, toUs int64) error {
+	waiting, err := f.writeChanges(ctx, t, toUs)
+	if err == nil && len(waiting) > 0 {
+		err = f.handOver(ctx, t.Table, waiting)
+	}
+	refusal, _ := errors.AsType[*api.Error](err)
+	inTheWay := func(x *api.Index) bool { return refusal.Code == api.Error_INVALID || x.Definition.Unique }
+	switch refusal.GetCode() {
+	case api.Error_INVALID, api.Error_DUPLICATE:
+		if errors.Is(err, errInDoubt) || refusal.ClusterTimeMs != 0 || !slices.ContainsFunc(t.Indexes, inTheWay) {
+			return err
+		}
+	default:
+		return err
+	}
+	f.Warn(fmt.Errorf("indexes of table %s are built again, since they stand in the way of its changes: %w", t.Name, err))
+	if err := f.dropIndexes(ctx, t.Table, inTheWay); err != nil {
+		return err
+	}
+	return f.applyChanges(ctx, t, toUs)
+}
+
+// writeChanges returns the writes that a unique index has refused.
+func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (waiting []*api.WriteRequest, _ error) {
+	r, err := newReplayAfter(ctx, f.store, t.copy, t.fromUs, toUs)
+	if err != nil {
+		return nil, err
+	}
+	r.workers, r.memoryBytes = f.Workers, max(f.MemoryBytes/tablesAtOnce, 1)
+	var mu sync.Mutex
+	var failures error
+	// The context of a batch ends when another has failed, which would leave its writes in doubt.
+	err = r.run(ctx, func(batch context.Context, changes []*api.Change) error {
+		if batch.Err() != nil {
+			return batch.Err()
+		}
+		writes := make([]*api.WriteRequest, len(changes))
+		for i, c := range changes {
+			if writes[i] = (&api.WriteRequest{Table: t.Name, Fields: c.Record, Follower: f.secret}); len(c.Record) == 0 {
+				writes[i].Op, writes[i].Key = api.WriteRequest_DELETE, c.Key
+			}
+		}
+		refused, err := f.writeAll(ctx, writes)
+		mu.Lock()
+		defer mu.Unlock()
+		waiting, failures = append(waiting, refused...), worse(failures, err)
+		return err
+	})
+	return waiting, worse(err, failures)
+}
+
+// worse returns one of two errors, which says so if either has left a write in doubt.
+func worse(a, b error) error {
+	if a == nil || errors.Is(b, errInDoubt) {
+		return b
+	}
+	return a
+}
+
+func doubtful(err error) error {
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("%w: %w", errInDoubt, err)
+	}
+	return err
+}
+
+// writeAll returns the writes that a unique index has refused.
+func (f *follower) writeAll(ctx context.Context, writes []*api.WriteRequest) (refused []*api.WriteRequest, failure error) {
+	for advanced := time.Now(); len(writes) > 0; {
+		var again []*api.WriteRequest
+		var obstacle error
+		for i, result := range f.client.BulkWrite(ctx, writes, nil) {
+			switch err := result.Error; {
+			case err == nil, err.Code == api.Error_NOT_FOUND && err.Reason == api.Error_OTHER:
+			case err.Code == api.Error_DUPLICATE:
+				refused = append(refused, writes[i])
+			case err.Code == api.Error_OVERLOADED, err.Code == api.Error_UNAVAILABLE, err.Code == api.Error_INDEX_NOT_READY:
+				again, obstacle = append(again, writes[i]), err
+			default:
+				failure = worse(failure, doubtful(err))
+			}
+		}
+		if len(again) < len(writes) {
+			advanced = time.Now()
+		}
+		if failure != nil || ctx.Err() != nil || time.Since(advanced) > outageTimeout {
+			return nil, worse(worse(failure, obstacle), ctx.Err())
+		}
+		if writes = again; len(writes) > 0 {
+			sleep(ctx, overloadPause)
+		}
+	}
+	return refused, nil
+}
+
+// handOver makes each write after those whose records have the values that it takes.
+func (f *follower) handOver(ctx context.Context, t *api.Table, writes []*api.WriteRequest) error {
+	givers, err := f.givers(ctx, t, writes)
+	if err != nil {
+		return err
+	}
+	var workers errgroup.Group
+	var mu sync.Mutex
+	var failure error
+	workers.SetLimit(handoversAtOnce)
+	ended := make([]chan struct{}, len(writes))
+	for _, ring := range rings(givers) {
+		done := make(chan struct{})
+		var together []*api.WriteRequest
+		var before []chan struct{}
+		for _, i := range ring {
+			together = append(together, writes[i])
+			for _, giver := range givers[i] {
+				if ended[giver] != nil {
+					before = append(before, ended[giver])
+				}
+			}
+		}
+		for _, i := range ring {
+			ended[i] = done
+		}
+		workers.Go(func() error {
+			defer close(done)
+			for _, earlier := range before {
+				<-earlier
+			}
+			mu.Lock()
+			failed := failure != nil
+			if mu.Unlock(); !failed {
+				err := f.writeTogether(ctx, together)
+				mu.Lock()
+				failure = worse(failure, err)
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker returns an error.
+	return failure
+}
+
+func (f *follower) writeTogether(ctx context.Context, writes []*api.WriteRequest) error {
+	if len(writes) > api.MaxTransaction {
+		return api.Errorf(api.Error_DUPLICATE, "%d records have passed their unique values round, which are too many for a transaction", len(writes))
+	}
+	var unknown error
+	err := persist(ctx, func() (err error) {
+		if len(writes) == 1 {
+			_, err = f.client.Write(ctx, writes[0])
+		} else {
+			_, err = f.client.Transact(ctx, &api.TransactRequest{Writes: writes})
+		}
+		if errors.Is(err, client.ErrOutcomeUnknown) { // Another call would not settle this one.
+			unknown, err = doubtful(err), nil
+		}
+		return err
+	})
+	return worse(unknown, err)
+}
+
+// givers returns, for each put, those of the others whose records now have a unique value that it takes.
+func (f *follower) givers(ctx context.Context, t *api.Table, puts []*api.WriteRequest) ([][]int, error) {
+	var unique []*schema.Index
+	for _, x := range t.Indexes {
+		if x.Definition.Unique && topology.IndexNamed(t, x.Name) == x {
+			unique = append(unique, schema.NewIndex(t, x.Definition))
+		}
+	}
+	type value struct {
+		index   int
+		encoded string
+	}
+	valuesOf := func(record []byte) (values []value) {
+		for i, x := range unique {
+			entries, _ := x.Entries(record, nil) // A record that cannot be indexed has no value.
+			for _, e := range entries {
+				values = append(values, value{i, string(e.Key[:e.SortAt])})
+			}
+		}
+		return values
+	}
+	var readers errgroup.Group
+	readers.SetLimit(handoversAtOnce)
+	held := make([][]value, len(puts))
+	for i, put := range puts {
+		readers.Go(func() error {
+			key, err := keyDocument(t, put.Fields)
+			if err != nil {
+				return err
+			}
+			return persist(ctx, func() error {
+				now, err := f.client.Get(ctx, &api.GetRequest{Table: t.Name, Key: key})
+				if held[i] = valuesOf(now.GetRecord()); errors.Is(err, client.ErrNotFound) {
+					return nil
+				}
+				return err
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	holders, givers := map[value]int{}, make([][]int, len(puts))
+	for i, values := range held {
+		for _, v := range values {
+			holders[v] = i
+		}
+	}
+	for i, put := range puts {
+		for _, v := range valuesOf(put.Fields) {
+			if holder, isHeld := holders[v]; isHeld && holder != i {
+				givers[i] = append(givers[i], holder)
+			}
+		}
+	}
+	return givers, nil
+}

@@ -1,0 +1,241 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A standby is kept up by a follower (package backup), which is a client. The catalog has all that must outlast it: who
+// may write, and which cut the tables have. Who may write is part of each table's definition, so a shard's log orders a
+// new follower, a demotion and a promotion with the writes. model/standby.pml checks these rules.
+
+const (
+	// maxCuts bounds a Following's list, which every node is sent at every cut.
+	maxCuts       = 16
+	maxPlaceBytes = 2 << 10
+	// lateStandby is the lag at which status calls a standby unhealthy.
+	lateStandby = 30 * time.Second
+)
+
+func (e *edit) role() *api.Role {
+	s := e.shard(api.CatalogShard)
+	s.Role = cmp.Or(s.Role, &api.Role{})
+	return s.Role
+}
+
+func standbyTables(view *topology.View) []*api.Table {
+	return slices.DeleteFunc(view.TablesWithDropped(), func(t *api.Table) bool { return t.Standby == nil || t.Dropping })
+}
+
+func roleChanged() *api.Error {
+	return api.Errorf(api.Error_CONDITION_FAILED, "another `restore --follow`, `promote` or `demote` has taken over this cluster").
+		Because(api.Error_STANDBY)
+}
+
+func (l *leader) follows(follower uint64) bool {
+	return follower != 0 && follower == l.ahead.Role().GetFollowing().GetFollower()
+}
+
+// followBackup hands the follower a demoted cluster's tables too, which it then drops. It has checked that it may.
+func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
+	next, old := c.GetFollowing(), l.ahead.Role()
+	switch {
+	case next.GetBackup() == 0 || next.Follower == 0 || len(next.Place) > maxPlaceBytes:
+		return api.Errorf(api.Error_INVALID, "a standby needs a backup, a follower, and a place of at most %d bytes", maxPlaceBytes)
+	case l.follows(next.Follower):
+		return nil
+	case c.Epoch != old.GetEpoch():
+		return roleChanged()
+	}
+	role := e.role()
+	if next.Cuts, next.ApplyingUs = nil, 0; next.Backup == role.Following.GetBackup() {
+		next.Cuts, next.ApplyingUs = role.Following.Cuts, role.Following.ApplyingUs
+	}
+	if role.Demotion != nil { // The other cluster has had these keys, and may have revoked some since.
+		for _, key := range l.ahead.APIKeys() {
+			e.apiKey(key.Id).Followed = true
+		}
+	}
+	role.Epoch, role.Following, role.Demotion, role.Promotion = role.Epoch+1, next, nil, nil
+	for _, t := range standbyTables(l.ahead) {
+		e.table(t.Id).Standby.Follower = next.Follower
+	}
+	l.term.Log().Info("the standby has a new follower", "place", next.Place, "promoting", next.Promoting)
+	return nil
+}
+
+func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
+	role := l.ahead.Role()
+	switch {
+	case role.GetFollowing() != nil:
+		return api.Errorf(api.Error_INVALID, "this cluster is a standby already; demote the one that takes the writes")
+	case len(c.GetSavedAt()) > maxPlaceBytes:
+		return api.Errorf(api.Error_INVALID, "a backup's place may have at most %d bytes", maxPlaceBytes)
+	case role.GetDemotion() != nil && c.GetSavedAt() == "":
+		return nil
+	case c.GetEpoch() != role.GetEpoch():
+		return roleChanged()
+	case role.GetDemotion() != nil:
+		e.role().Demotion.SavedAt = c.SavedAt
+		return nil
+	}
+	tables := slices.DeleteFunc(l.ahead.TablesWithDropped(), (*api.Table).GetDropping)
+	if at := slices.IndexFunc(tables, (*api.Table).GetRestoring); at >= 0 {
+		return api.Errorf(api.Error_INVALID, "no backup has table %q, since it is offline or being restored; finish that or drop it first", tables[at].Name)
+	}
+	for _, t := range tables {
+		e.table(t.Id).Standby = &api.StandbyTable{}
+	}
+	role = e.role()
+	role.Epoch, role.Demotion = role.Epoch+1, &api.Demotion{SinceUs: l.term.ClusterTime().UnixMicro()}
+	l.term.Log().Info("cluster demoted")
+	return nil
+}
+
+// promote changes all tables in one command, so that no crash leaves some of them following.
+func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
+	old := l.ahead.Role()
+	following, tables := old.GetFollowing(), standbyTables(l.ahead)
+	switch partial := following.GetApplyingUs() != 0 || len(following.GetCuts()) == 0 || slices.ContainsFunc(tables, (*api.Table).GetRestoring); {
+	case following == nil && old.GetDemotion() == nil:
+		if c.GetEpoch()+1 == old.GetEpoch() { // The caller asks again, since it got no answer.
+			return nil
+		}
+		return api.Errorf(api.Error_INVALID, "this cluster is no standby")
+	case c.GetEpoch() != old.Epoch:
+		return roleChanged()
+	case following != nil && partial && !c.AcceptPartialCut:
+		return api.Errorf(api.Error_CONDITION_FAILED, "the standby has only a part of a cut")
+	}
+	promoted := &api.Role{Epoch: old.Epoch + 1, Promotion: old.Promotion}
+	cutUs := max(topology.LastCutUs(following), following.GetApplyingUs())
+	for _, t := range tables {
+		next := e.table(t.Id)
+		if following != nil { // The results by which retries are recognized are in the other cluster.
+			next.Changes, next.PromotedCutMs = t.Standby.Changes, cutUs/1000
+			next.TakenIds = idtime.Spans(next.TakenIds).Add(0, l.term.ClusterTime().UnixMilli())
+		}
+		next.Standby = nil
+	}
+	if following != nil {
+		promoted.Promotion = &api.Promotion{Cluster: following.Cluster, Place: following.Place, CutUs: topology.LastCutUs(following), DemotedUs: c.DemotedUs}
+	}
+	for _, key := range l.ahead.APIKeys() {
+		if key.Followed {
+			e.apiKey(key.Id).Followed = false
+		}
+	}
+	e.shard(api.CatalogShard).Role = promoted
+	l.term.Log().Info("cluster promoted")
+	return nil
+}
+
+// untilAllLogged is untilLogged for every table that a change of the role may have changed.
+func (l *leader) untilAllLogged(promoted bool) func() *api.Error {
+	var obstacles []func() *api.Error
+	for _, t := range l.machine.view.Tables() {
+		if promoted || t.Standby != nil {
+			obstacles = append(obstacles, l.untilLogged(t.Id))
+		}
+	}
+	return func() *api.Error {
+		for ; len(obstacles) > 0; obstacles = obstacles[1:] {
+			if err := obstacles[0](); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// checkRole refuses a change that an earlier follower has asked for, or one that the other cluster would never hear of.
+func (l *leader) checkRole(req *api.AlterRequest) *api.Error {
+	follower := cmp.Or(req.Follower, req.GetCreateTable().GetOrigin().GetFollower())
+	adds := req.GetCreateApiKey() != nil || req.GetCreateTable() != nil && l.ahead.TableNamed(req.GetCreateTable().Name) == nil
+	switch {
+	case follower != 0 && !l.follows(follower), follower == 0 && req.GetFollowKeys() != nil:
+		return roleChanged()
+	case adds && l.ahead.Role().GetDemotion() != nil:
+		return api.Errorf(api.Error_INVALID, "this cluster has been demoted; make the change in the other one").Because(api.Error_STANDBY)
+	}
+	return nil
+}
+
+// checkRedefinition takes a change that has been decided. So an application may still repeat the requests by which it made
+// its tables, since those change nothing. Where a table's shards are, and how many, is each cluster's own business.
+func (l *leader) checkRedefinition(e *edit, req *api.AlterRequest) *api.Error {
+	t := l.ahead.TableNamed(auth.Altered(req))
+	if t.GetStandby() == nil || t.Restoring || req.Follower != 0 || e.tables[t.Id] == nil {
+		return nil
+	}
+	switch req.Change.(type) {
+	case *api.AlterRequest_Reshard, *api.AlterRequest_SetReplicas, *api.AlterRequest_PauseBuild, *api.AlterRequest_ResumeBuild:
+		return nil
+	}
+	*e = *l.edit()
+	return topology.ReadOnly(t)
+}
+
+// noteStandbyStep is no Alter, since it comes several times a second and needs neither a request id nor an audit.
+func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
+	if !l.follows(step.Follower) {
+		l.confirm(r, func() { r.Fail(roleChanged()) })
+		return
+	}
+	e := l.edit()
+	f := e.role().Following
+	if step.CutUs > topology.LastCutUs(f) {
+		f.Cuts = withCut(f.Cuts, &api.ReachedCut{CutUs: step.CutUs, ReachedUs: l.term.ClusterTime().UnixMicro()})
+	}
+	if f.ApplyingUs = max(f.ApplyingUs, step.ApplyingUs); f.ApplyingUs <= topology.LastCutUs(f) {
+		f.ApplyingUs = 0
+	}
+	l.commit(e, func() { answer(r, &wire.CatalogReply{}) })
+}
+
+// withCut makes room by leaving out the cut whose neighbours are closest for their age. So the gaps grow with the age, and
+// an index that is far behind is said to be at most a few times as far.
+func withCut(cuts []*api.ReachedCut, next *api.ReachedCut) []*api.ReachedCut {
+	if cuts = append(cuts, next); len(cuts) <= maxCuts {
+		return cuts
+	}
+	loss := func(at int) float64 {
+		return float64(cuts[at+1].ReachedUs-cuts[at-1].ReachedUs) / float64(max(next.ReachedUs-cuts[at].ReachedUs, 1))
+	}
+	least := 1
+	for at := 2; at < len(cuts)-1; at++ {
+		if loss(at) < loss(least) {
+			least = at
+		}
+	}
+	return slices.Delete(cuts, least, least+1)
+}
+
+// describeRole adds a problem or a note for a cluster that takes no writes.
+func describeRole(status *api.StatusReply, role *api.Role, now time.Time) {
+	lag, known := topology.StandbyLag(role, now, 0)
+	switch f, d := role.GetFollowing(), role.GetDemotion(); {
+	case d != nil && d.SavedAt == "":
+		status.Problems = append(status.Problems, "This cluster has been demoted, and no backup is known to have its last writes. "+
+			"Run `ledgerline demote` again, or `ledgerline promote` to take writes again.")
+	case d != nil:
+		status.Notes = append(status.Notes, fmt.Sprintf("This cluster has been demoted, and takes no writes. The backup at %q has all that it took.", d.SavedAt))
+	case f == nil:
+	case !known:
+		status.Notes = append(status.Notes, fmt.Sprintf("This cluster is becoming a standby of the backup at %q.", f.Place))
+	case lag > lateStandby:
+		status.Problems = append(status.Problems, fmt.Sprintf("This standby of the backup at %q is %v behind. "+
+			"See that `ledgerline backup --follow` and `ledgerline restore --follow` are running.", f.Place, lag.Round(time.Second)))
+	default:
+		status.Notes = append(status.Notes, fmt.Sprintf("This cluster is a standby of the backup at %q, and %.1f s behind.", f.Place, lag.Seconds()))
+	}
+}

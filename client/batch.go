@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
@@ -18,6 +20,8 @@ type WriteResult struct {
 type GetResult struct {
 	Row
 	Err error
+	// Lag is 0 unless a standby has answered. The result may then lack the writes of so long before the call.
+	Lag time.Duration
 }
 
 // WriteAll makes any number of writes, many at once, and returns a result for each. It is no transaction, and has no order.
@@ -72,9 +76,15 @@ func (c *Client) BulkWrite(ctx context.Context, writes []*api.WriteRequest, stop
 
 // GetAll reads any number of records, many at once, and returns a result for each key. It is no snapshot.
 func (t Table) GetAll(ctx context.Context, keys ...any) []GetResult {
-	return atOnce(keys, func(key any) (result GetResult) {
-		result.Version, result.Err = t.Get(ctx, key, &result.Record)
-		return result
+	return atOnce(keys, func(key any) GetResult {
+		doc, err := document(key)
+		if err != nil {
+			return GetResult{Err: err}
+		}
+		reply, err := t.client.Get(ctx, &api.GetRequest{Table: t.name, Key: doc})
+		refusal, _ := errors.AsType[*api.Error](err)
+		lag := time.Duration(max(reply.GetLagMs(), refusal.GetLagMs())) * time.Millisecond
+		return GetResult{Row{Record: reply.GetRecord(), Version: uint64(reply.GetVersion())}, err, lag}
 	})
 }
 

@@ -19,6 +19,14 @@
 //	prune.go    giving up old moments
 //	retain.go   which moments are old
 //	verify.go   checking the files
+//	changes.go  listing the changes after a moment
+//
+// A standby is a restore that goes on from cut to cut:
+//
+//	standby.go        the follower's steps
+//	standbytables.go  making the tables, indexes and settings those of a cut
+//	standbywrites.go  making the records those of a cut
+//	switchover.go     demoting and promoting
 package backup
 
 import (
@@ -45,6 +53,8 @@ import (
 const (
 	// DefaultKeep is the default of Options.Keep.
 	DefaultKeep = 24 * time.Hour
+	// DefaultEvery keeps a standby within two seconds.
+	DefaultEvery = 500 * time.Millisecond
 	// DefaultWorkers is the default of Options.Workers.
 	DefaultWorkers   = 16
 	defaultFileBytes = 8 << 20
@@ -62,7 +72,7 @@ type Options struct {
 	Keep time.Duration
 	// Follows says that Follow will be called.
 	Follows bool
-	// Every is the pause between the cuts of Follow.
+	// Every is the time from the start of one of the cuts of Follow to the next, unless a cut takes longer.
 	Every time.Duration
 	// Workers is how many shards are read at a time.
 	Workers int
@@ -87,6 +97,10 @@ type Backup struct {
 	newTables *api.NewTables
 	// stale says that a round has failed, so that what is in memory may not agree with the store.
 	stale bool
+	// keys are the API keys that the manifest has, as the catalog showed them, or nil if this run has yet to store any.
+	keys []*api.APIKey
+	// demotedUs, unless 0, is the time of a demotion that every shard has logged.
+	demotedUs int64
 
 	// mu guards these while segments are being read.
 	mu       sync.Mutex
@@ -104,7 +118,7 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 	if options.Warn == nil {
 		options.Warn = func(error) {}
 	}
-	view, err := readCatalog(ctx, c)
+	view, err := readPrimary(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +174,7 @@ func (b *Backup) cut(ctx context.Context) (err error) {
 
 // reload goes on from the stored manifest, as a new run would.
 func (b *Backup) reload(ctx context.Context) error {
-	b.tables = nil
+	b.tables, b.keys = nil, nil
 	m, err := archive.Load(ctx, b.store)
 	if err != nil {
 		return err
@@ -209,6 +223,9 @@ func (b *Backup) round(ctx context.Context) error {
 		}
 	}
 	if err := b.checkDropped(ctx); err != nil {
+		return err
+	}
+	if err := b.noteForStandby(ctx, view); err != nil {
 		return err
 	}
 	b.manifest.AheadUs = b.clock.aheadUs(ctx, b.client.Status, b.manifest, cutUs)
@@ -321,7 +338,11 @@ func (b *Backup) read(ctx context.Context, untilUs int64) error {
 func (b *Backup) Follow(ctx context.Context) error {
 	defer b.keepHolds(ctx)()
 	confirmAt := time.Now().Add(confirmCuts * b.Every)
-	for sleep(ctx, b.Every); ctx.Err() == nil; sleep(ctx, b.Every) {
+	for last := time.Now(); ; {
+		if sleep(ctx, b.Every-time.Since(last)); ctx.Err() != nil {
+			return nil
+		}
+		last = time.Now()
 		err := b.cut(ctx)
 		if began := time.Now(); err == nil && began.After(confirmAt) {
 			err = b.confirm(ctx)
@@ -333,7 +354,7 @@ func (b *Backup) Follow(ctx context.Context) error {
 			return err
 		case ctx.Err() == nil:
 			b.Warn(err)
+			last = time.Now()
 		}
 	}
-	return nil
 }

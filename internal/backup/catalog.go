@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // A round reads the catalog before it chooses its cut, and again afterwards. What happened between two readings is not
@@ -17,6 +19,47 @@ import (
 // and counts the tables that are made. Where that leaves a doubt the manifest says so, and a restore is refused.
 
 var errCatalogChanged = errors.New("the tables keep changing before the backup can cut; run it again, and it goes on")
+
+// readPrimary is readCatalog for a backup. A standby's own cuts would have parts of the other cluster's transactions.
+func readPrimary(ctx context.Context, c *client.Client) (*topology.View, error) {
+	view, err := readCatalog(ctx, c)
+	if err == nil && view.Role().GetFollowing() != nil {
+		return nil, errors.New("this cluster is a standby, and cannot be backed up until it is promoted")
+	}
+	return view, err
+}
+
+// noteForStandby takes the catalog as it was read after the cut was chosen.
+func (b *Backup) noteForStandby(ctx context.Context, view *topology.View) error {
+	if version.Lacks(view.Format, version.Format6) {
+		return nil
+	}
+	m, role := b.manifest, view.Role()
+	if shown := view.APIKeys(); b.keys == nil || !slices.EqualFunc(shown, b.keys, (*api.APIKey).EqualVT) {
+		var keys []*api.APIKey
+		if err := persist(ctx, func() (err error) {
+			keys, err = b.client.APIKeysForBackup(ctx)
+			return err
+		}); err != nil {
+			return err
+		}
+		m.APIKeys, b.keys = nil, []*api.APIKey{}
+		for _, key := range keys {
+			hidden := key.CloneVT()
+			hidden.Hash, hidden.Seed = nil, nil
+			m.APIKeys, b.keys = append(m.APIKeys, archive.Key{APIKey: key}), append(b.keys, hidden)
+		}
+	}
+	if sinceUs := role.GetDemotion().GetSinceUs(); sinceUs == b.demotedUs {
+		m.DemotedUs = sinceUs
+	} else if sinceUs != m.DemotedUs {
+		m.DemotedUs = 0
+	}
+	if p := role.GetPromotion(); p != nil {
+		m.Promoted = &archive.Promotion{Cluster: p.Cluster, CutUs: p.CutUs, DemotedUs: p.DemotedUs}
+	}
+	return nil
+}
 
 // wanted returns the tables that serve, and the dropped ones whose last writes the backup has yet to get.
 func (b *Backup) wanted(view *topology.View) []*api.Table {
@@ -34,7 +77,7 @@ func (b *Backup) hasEnd(t *api.Table) bool {
 // followCatalog has each table keep its changes, and gives it a copy. It reports whether any has yet to reach its first
 // cut.
 func (b *Backup) followCatalog(ctx context.Context) (began bool, _ error) {
-	view, err := readCatalog(ctx, b.client)
+	view, err := readPrimary(ctx, b.client)
 	if err != nil {
 		return false, err
 	}
@@ -74,7 +117,7 @@ func (b *Backup) copyOf(t *api.Table) *archive.Copy {
 // confirmCatalog must follow the choice of a cut. A table that has begun to serve since the round listed them may have
 // writes from before it, and a definition may have changed before it.
 func (b *Backup) confirmCatalog(ctx context.Context, cutUs int64) (*topology.View, error) {
-	view, err := readCatalog(ctx, b.client)
+	view, err := readPrimary(ctx, b.client)
 	if err != nil {
 		return nil, err
 	}

@@ -127,7 +127,7 @@ func (b *Backup) keepHolds(ctx context.Context) (stop func()) {
 			case <-done:
 				return
 			}
-			if view, err := readCatalog(ctx, b.client); err == nil {
+			if view, err := readPrimary(ctx, b.client); err == nil {
 				// It is tried again, and a hold that lapses is noticed.
 				_ = changeHolds(ctx, b.client, b.dueHolds(view), max(b.Keep/16, time.Second))
 			}

@@ -101,7 +101,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		existing := view.TableNamed(t.name)
 		switch {
 		case existing == nil:
-		case existing.Dropping || !from.sameRecords(sourceOf(existing)):
+		case existing.Dropping || !from.sameRecords(sourceOf(existing)) || (existing.Standby != nil) != (r.follower != 0):
 			return nil, taken(existing)
 		case !existing.Restoring:
 			served = t.name
@@ -116,7 +116,11 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 			return nil, err
 		}
 		if existing == nil {
-			t.creation = r.creation(t, originOf(t, c, m.Cluster == view.Cluster))
+			origin := originOf(t, c, m.Cluster == view.Cluster)
+			if r.follower != 0 {
+				origin.Follower, origin.FollowedTable = r.follower, c.TableID
+			}
+			t.creation = r.creation(t, origin)
 		}
 		targets = append(targets, t)
 	}

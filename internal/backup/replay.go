@@ -29,6 +29,8 @@ type replay struct {
 	files []archive.File
 	// The changes after baseUs and up to atUs count.
 	baseUs, atUs int64
+	// onlyChanges has it pass on just the keys that have changed, the deleted ones too.
+	onlyChanges bool
 
 	workers     int
 	memoryBytes int64
@@ -41,11 +43,23 @@ type useRows func(context.Context, []*api.Change) error
 
 func newReplay(ctx context.Context, s store.Store, c *archive.Copy, atUs int64) (*replay, error) {
 	files, err := c.AllFiles(ctx, s)
+	return replayOf(s, c, files, atUs), err
+}
+
+func replayOf(s store.Store, c *archive.Copy, files []archive.File, atUs int64) *replay {
 	return &replay{
 		store: s, table: c.SchemaAt(atUs), baseUs: c.BaseUs, atUs: atUs,
 		files:   slices.DeleteFunc(files, func(f archive.File) bool { return f.FirstUs > atUs }),
 		workers: DefaultWorkers, memoryBytes: defaultMemoryBytes, progress: func(int64, int64) {},
-	}, err
+	}
+}
+
+// newReplayAfter returns the replay that takes a table from one of a copy's moments to a later one.
+func newReplayAfter(ctx context.Context, s store.Store, c *archive.Copy, afterUs, atUs int64) (*replay, error) {
+	files, err := c.ChangesAfter(ctx, s, afterUs)
+	r := replayOf(s, c, files, atUs)
+	r.baseUs, r.onlyChanges = afterUs, true
+	return r, err
 }
 
 // run passes on each record once, in no order.
@@ -90,11 +104,11 @@ type pass struct {
 	last map[string]lastChange // by key
 }
 
-// lastChange has no record if it is a delete.
+// lastChange has no record if it is a delete, and then a key.
 type lastChange struct {
-	timeUs  int64
-	version api.LSN
-	record  []byte
+	timeUs      int64
+	version     api.LSN
+	key, record []byte
 }
 
 func (p *pass) eachFile(ctx context.Context, kind archive.Kind, use useRows) error {
@@ -148,7 +162,7 @@ func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error)
 	defer p.mu.Unlock()
 	for i, c := range changes {
 		if key := keys[i]; key != nil && c.TimeUs <= p.atUs && c.TimeUs > max(p.last[string(key)].timeUs, p.baseUs) {
-			p.last[string(key)] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Record)}
+			p.last[string(key)] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Key), bytes.Clone(c.Record)}
 		}
 	}
 	return nil
@@ -175,8 +189,9 @@ func (p *pass) emitChanged(ctx context.Context) error {
 	var records []*api.Change
 	size := 0
 	for _, c := range p.last {
-		if len(c.record) > 0 {
-			records, size = append(records, &api.Change{Record: c.record, Version: c.version}), size+len(c.record)+heldRowBytes
+		if len(c.record) > 0 || p.onlyChanges {
+			records = append(records, &api.Change{Key: c.key, Record: c.record, Version: c.version})
+			size += len(c.key) + len(c.record) + heldRowBytes
 		}
 		if size >= defaultFileBytes {
 			emit(records)

@@ -57,6 +57,8 @@ type RestoreOptions struct {
 	Progress func(step string, done, total int64)
 	// Resuming is told if the moment is that of an interrupted run, and so may not be the last.
 	Resuming func(at time.Time)
+	// follower, unless 0, makes the tables for a standby.
+	follower uint64
 }
 
 // Restored says what a restore has done.

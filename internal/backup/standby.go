@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // A standby is a cluster whose tables a follower takes from one cut of a backup to the next. The follower keeps nothing that
@@ -30,6 +31,8 @@ import (
 const (
 	// pollInterval is how often a follower that has caught up reads the manifest.
 	pollInterval = 100 * time.Millisecond
+	// With no new cut it still takes a step after idleStep, which finds out about a takeover, and mends an index.
+	idleStep = time.Second
 	// failurePause follows a step that has failed, and the same failure is told again after repeatWarning.
 	failurePause, repeatWarning = time.Second, time.Minute
 )
@@ -73,6 +76,9 @@ type follower struct {
 
 func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options FollowOptions) *follower {
 	options.Workers, options.MemoryBytes = cmp.Or(options.Workers, DefaultWorkers), cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	if options.Progress == nil {
+		options.Progress = func(string, int64, int64) {}
+	}
 	if options.Reached == nil {
 		options.Reached = func(time.Time) {}
 	}
@@ -96,6 +102,9 @@ func Follow(ctx context.Context, c *client.Client, s store.Store, options Follow
 	if err := f.mayBegin(view, m); err != nil {
 		return err
 	}
+	if err := version.Require(view.Format, version.Format6, "a standby"); err != nil {
+		return err
+	}
 	if view.Role().GetDemotion() != nil { // Its own backup would keep the dropped tables on its disks.
 		if _, err := ReleaseAll(ctx, c); err != nil {
 			return err
@@ -104,34 +113,42 @@ func Follow(ctx context.Context, c *client.Client, s store.Store, options Follow
 	if err := f.fence(ctx, view, m); err != nil {
 		return err
 	}
-	var warned string
-	var warnedAt time.Time
-	for tried := int64(0); ctx.Err() == nil; {
-		if m, err = f.load(ctx); err == nil && (m.ThroughUs > tried || time.Since(warnedAt) >= failurePause) {
-			// With no new cut, this still finds out about a takeover, and mends an index.
-			tried, err = m.ThroughUs, f.step(ctx, m)
-			if err == nil {
-				warned, warnedAt = "", time.Now()
-				continue
-			}
+	return f.run(ctx)
+}
+
+// run goes on through any failure that an operator or time can mend.
+func (f *follower) run(ctx context.Context) error {
+	var (
+		reachedUs           int64
+		warned              string
+		steppedAt, warnedAt time.Time
+	)
+	for ctx.Err() == nil {
+		m, err := f.load(ctx)
+		if err == nil && m.ThroughUs == reachedUs && time.Since(steppedAt) < idleStep {
+			sleep(ctx, pollInterval)
+			continue
+		}
+		if err == nil {
+			err = f.step(ctx, m)
 		}
 		switch {
 		case err == nil:
-			sleep(ctx, pollInterval)
+			reachedUs, steppedAt, warned = m.ThroughUs, time.Now(), ""
+			continue
 		case ctx.Err() != nil:
+			return nil
 		case errors.Is(err, ErrTakenOver), errors.Is(err, errOtherBackup), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthenticated):
 			return err
-		default:
-			if err.Error() != warned || time.Since(warnedAt) >= repeatWarning {
-				warned, warnedAt = err.Error(), time.Now()
-				f.Warn(fmt.Errorf("%w; trying again", err))
-			}
-			tried = 0
-			sleep(ctx, failurePause)
-			if view, err := readCatalog(ctx, c); err == nil && f.takenOver(view) { // The store may be what has failed.
-				return ErrTakenOver
-			}
 		}
+		if view, err := readCatalog(ctx, f.client); err == nil && f.takenOver(view) { // That may be why it has failed.
+			return ErrTakenOver
+		}
+		if err.Error() != warned || time.Since(warnedAt) >= repeatWarning {
+			warned, warnedAt = err.Error(), time.Now()
+			f.Warn(fmt.Errorf("%w; trying again", err))
+		}
+		sleep(ctx, failurePause)
 	}
 	return nil
 }
@@ -142,6 +159,8 @@ func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
 	switch {
 	case m.Cluster == view.Cluster:
 		return fmt.Errorf("%v has a backup of this very cluster; give --addr of the cluster that is to be the standby", f.store)
+	case m.ThroughUs != 0 && m.NewTables == nil:
+		return fmt.Errorf("the backup at %v is from before data format 5; upgrade its cluster first", f.store)
 	case following.GetPromoting():
 		return errors.New("this standby is being promoted; if that was interrupted, run `ledgerline promote` again")
 	case following != nil && following.Backup != m.ID && !f.Replace:
@@ -273,8 +292,8 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 		if err := f.note(ctx, m.ThroughUs, 0); err != nil {
 			return err
 		}
-		f.Reached(time.UnixMicro(m.ThroughUs))
 	}
+	f.Reached(time.UnixMicro(m.ThroughUs))
 	return nil
 }
 

@@ -37,12 +37,12 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 	flags := cmd.Flags()
 	to := flags.String("to", "", placeHelp)
 	follow := flags.Bool("follow", false, "go on adding changes until Ctrl-C")
-	flags.DurationVar(&options.Every, "every", 5*time.Second, "with --follow, the pause between cuts")
+	flags.DurationVar(&options.Every, "every", backup.DefaultEvery, "with --follow, how often it cuts")
 	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep,
 		"how long the cluster keeps changes for this backup, should it be slow or stop")
 	retain := flags.Duration("retain", 0, "prune the moments that are older than this, such as 168h (default: keep all)")
 	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many shards are read at a time")
-	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupReleaseCommand())
+	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupChangesCommand(), backupReleaseCommand())
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		place, err := store.Open(*to)
 		if err != nil {
@@ -63,7 +63,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		}
 		bar, total := progress.New(r.notes, "Backing up", "records"), r.records(ctx)
 		options.Progress = func(records int64) { bar.Set(records, total) }
-		options.Warn = func(err error) { fmt.Fprintln(r.notes, "ledgerline:", err) }
+		options.Warn = warnTo(r.notes)
 		options.Follows = *follow
 		b, err := backup.Open(ctx, r.Client, place, options)
 		if err != nil {

@@ -62,7 +62,16 @@ func getCommand() *cobra.Command {
 			if result.Err != nil {
 				return result.Err
 			}
-			return r.showRow(result.Row)
+			if result.Lag == 0 {
+				return r.showRow(result.Row)
+			}
+			return r.show(struct {
+				row
+				LagMS int64 `json:"lag_ms"`
+			}{row(result.Row), result.Lag.Milliseconds()}, func() {
+				r.record(result.Record)
+				r.say("(version %d, from a standby that is %v behind)", result.Version, result.Lag)
+			})
 		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +20,11 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore --from PLACE",
 		Short: "Restore tables from a backup, as they were at one moment",
 		Long: `Makes the backup's tables in a cluster of any size that lacks them, builds their indexes, and
-exits once they serve. None serves before every file has been checked. Run again after a crash, it goes on.`,
+exits once they serve. None serves before every file has been checked. Run again after a crash, it goes on.
+With --follow it then keeps up with the backup, and the tables refuse writes until "ledgerline promote".`,
 		Example: `  ledgerline restore --from /backups/monday
-  ledgerline restore --from s3://backups/shop --at 2027-01-05T14:30:00Z --table orders --as orders_before`,
+  ledgerline restore --from s3://backups/shop --at 2027-01-05T14:30:00Z --table orders --as orders_before
+  ledgerline restore --from s3://backups/shop --follow`,
 		Args: argsFrom(0, 0),
 	}
 	var options backup.RestoreOptions
@@ -40,6 +43,8 @@ exits once they serve. None serves before every file has been checked. Run again
 	flags.BoolVar(&options.AcceptLostWrites, "accept-lost-writes", false,
 		"restore --at a moment whose last writes the cluster may have lost before the backup read them")
 	flags.StringSliceVar(&options.WithoutIndexes, "without-index", nil, "do not build these indexes, each named as TABLE/INDEX")
+	follow := flags.Bool("follow", false, "make the cluster a standby, and keep it up with the backup until Ctrl-C")
+	replace := flags.Bool("replace", false, "with --follow, drop the tables of a demoted cluster, or of another backup's standby")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		place, err := store.Open(*from)
 		if err != nil {
@@ -57,16 +62,25 @@ exits once they serve. None serves before every file has been checked. Run again
 		options.Resuming = func(at time.Time) {
 			fmt.Fprintf(r.notes, "Going on with the interrupted restore as of %s.\n", moment(at))
 		}
-		bar, shown := new(progress.Bar), ""
-		options.Progress = func(step string, done, total int64) {
-			if step != shown {
-				bar.Clear()
-				bar, shown = progress.New(r.notes, step, "rows"), step
+		var clearBar func()
+		options.Progress, clearBar = stepBars(r.notes)
+		if *follow {
+			for _, name := range []string{"at", "table", "as", "resume-expiry", "definitions", "accept-lost-writes", "without-index"} {
+				if flags.Changed(name) {
+					return fmt.Errorf("--%s does not go with --follow, since a standby has all tables as they are at the backup's last cut", name)
+				}
 			}
-			bar.Set(done, total)
+			following := backup.FollowOptions{Replace: *replace, Shards: options.Shards, Workers: options.Workers, Progress: options.Progress}
+			if following.Place, err = lastingPlace(*from); err != nil {
+				return fmt.Errorf("--from: %w", err)
+			}
+			return r.follow(ctx, place, following, clearBar)
+		}
+		if *replace {
+			return errors.New("--replace needs --follow")
 		}
 		restored, err := backup.Restore(ctx, r.Client, place, options)
-		if bar.Clear(); restored.At.IsZero() {
+		if clearBar(); restored.At.IsZero() {
 			return err
 		}
 		for _, warning := range restored.Warnings {
@@ -76,4 +90,20 @@ exits once they serve. None serves before every file has been checked. Run again
 			r.say("Restored as of %s, and serving: %s.", moment(restored.At), list(restored.Tables))
 		}))
 	})
+}
+
+// stepBars shows a bar for each step of a restore in turn.
+func stepBars(notes io.Writer) (set func(step string, done, total int64), clearBar func()) {
+	bar, shown := new(progress.Bar), ""
+	clearBar = func() {
+		bar.Clear()
+		bar, shown = new(progress.Bar), ""
+	}
+	return func(step string, done, total int64) {
+		if step != shown {
+			clearBar()
+			bar, shown = progress.New(notes, step, "rows"), step
+		}
+		bar.Set(done, total)
+	}, clearBar
 }

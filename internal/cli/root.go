@@ -65,6 +65,8 @@ func rootCommand() *cobra.Command {
 		indexCommand(),
 		backupCommand(),
 		restoreCommand(),
+		promoteCommand(),
+		demoteCommand(),
 		replicasCommand(),
 		drainCommand(),
 		rollCommand(),

@@ -32,8 +32,8 @@ const (
 	// Version 0.1.0 takes only the first format. It would save a manifest of data format 5 without the parts that it does not know.
 	// For the same reason a manifest of data format 6 has the third.
 	firstFormat, datedFormat, erasFormat = 1, 2, 3
-	// A copy's files go into a list once the manifest has so many.
-	listedFiles = 256
+	// A copy's files go into a list once the manifest has so many. In the third format its lists do too.
+	listedFiles = 64
 )
 
 // Manifest describes a backup. Its times are commit times, in microseconds since 1970.
@@ -56,6 +56,11 @@ type Manifest struct {
 	NewTables *uint64 `json:"new_tables,omitempty"`
 	// Unseen has the times at which a table may have existed that no copy tells of.
 	Unseen []Span `json:"unseen,omitempty"`
+	// The rest is for a standby, and as of the last cut. Data format 5 has none of it.
+	APIKeys []Key `json:"api_keys,omitempty"`
+	// DemotedUs, unless 0, says that the cluster was demoted at this time, and that the cut has all its writes.
+	DemotedUs int64      `json:"demoted_us,omitempty"`
+	Promoted  *Promotion `json:"promoted,omitempty"`
 
 	// stored is the file as it was last read or written.
 	stored []byte
@@ -194,25 +199,16 @@ func (m *Manifest) StoredAs(data []byte) bool { return bytes.Equal(m.stored, dat
 // Save stores the manifest. After store.ErrChanged or any other error, the caller must load it again, and forget the
 // files that it has not yet saved in one: a prune may have deleted them.
 func (m *Manifest) Save(ctx context.Context, s store.Store) error {
-	for _, c := range m.Copies {
-		if len(c.Files) < listedFiles {
-			continue
-		}
-		text, err := json.Marshal(c.Files)
-		if err != nil {
-			return err
-		}
-		list := File{Kind: List}
-		if err := list.put(ctx, s, c.Table, text); err != nil {
-			return err
-		}
-		c.Lists, c.Files = append(c.Lists, list), nil
-	}
 	if m.NewTables != nil {
 		m.Format = max(m.Format, datedFormat)
 	}
-	if slices.ContainsFunc(m.Copies, func(c *Copy) bool { return c.Eras != 0 }) {
+	if slices.ContainsFunc(m.Copies, func(c *Copy) bool { return c.Eras != 0 }) || len(m.APIKeys) > 0 || m.DemotedUs != 0 || m.Promoted != nil {
 		m.Format = erasFormat
+	}
+	for _, c := range m.Copies {
+		if err := c.shorten(ctx, s, m.Format >= erasFormat); err != nil {
+			return err
+		}
 	}
 	body, err := json.MarshalIndent(m, "", " ")
 	if err != nil {
@@ -224,20 +220,4 @@ func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 	}
 	m.stored = sealed
 	return nil
-}
-
-// AllFiles returns a copy's files of records and of changes.
-func (c *Copy) AllFiles(ctx context.Context, s store.Store) (all []File, _ error) {
-	for _, list := range c.Lists {
-		text, err := list.get(ctx, s)
-		if err != nil {
-			return nil, err
-		}
-		var files []File
-		if err := json.Unmarshal(text, &files); err != nil {
-			return nil, damaged(s, list.Name, err.Error())
-		}
-		all = append(all, files...)
-	}
-	return append(all, c.Files...), nil
 }

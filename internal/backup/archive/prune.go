@@ -83,7 +83,7 @@ func (m *Manifest) Unused(ctx context.Context, s store.Store, names []string) ([
 		return nil, nil
 	}
 	for _, c := range m.Copies {
-		files, err := c.AllFiles(ctx, s)
+		files, err := c.filesAndLists(ctx, s, 0)
 		if err != nil {
 			return nil, err
 		}

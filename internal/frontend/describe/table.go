@@ -30,6 +30,8 @@ type Table struct {
 	Resharding
 	// Restoring says that it does not yet have all of a backup, and serves nobody.
 	Restoring bool `json:"restoring,omitzero"`
+	// Standby says that it refuses writes, until `ledgerline promote`.
+	Standby bool `json:"standby,omitzero"`
 	// Dropping says that the table is being dropped, and still has its name.
 	Dropping bool `json:"dropping,omitzero"`
 	// Unconfirmed says that the catalog did not answer, so the table may be gone or have changed.
@@ -71,6 +73,7 @@ func NewTable(table *api.Table, shards ...*api.ShardStatus) Table {
 		shown.Labels[label.Name] = label.Value
 	}
 	shown.Changes, shown.Restoring = newRetention(table.Changes), table.Restoring
+	shown.Standby = table.Standby != nil
 	for _, x := range NamedIndexes(table) {
 		shown.Indexes = append(shown.Indexes, x.Name)
 	}

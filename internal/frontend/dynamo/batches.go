@@ -156,7 +156,7 @@ func (c *call) batchGetItem(r *batchGetRequest) error {
 			for _, key := range wanted.Keys {
 				err = first(err, key.Err, checkKey(key.Doc, t.keySchema()), seen.add(t, key.Doc))
 			}
-			return err
+			return first(err, t.checkCurrent(wanted.ConsistentRead))
 		})
 		if err != nil {
 			return err
@@ -232,6 +232,7 @@ func (c *call) getAll(gets []*api.GetRequest) ([]*api.GetResult, error) {
 			if size += len(result.Reply.GetRecord()); size > MaxBodyBytes && result.Reply != nil {
 				result = &api.GetResult{Error: &api.Error{Code: api.Error_OVERLOADED}}
 			}
+			c.noteLag(result.Reply, result.Error)
 			results[wanted[at]] = result
 		}
 	}

@@ -182,6 +182,8 @@ type call struct {
 	changed bool
 
 	header http.Header
+	// lagMs is the greatest that a standby has given any of the call's gets.
+	lagMs uint32
 	// reply is a JSON object that has not been closed.
 	reply []byte
 	// overdrawn says that the reply has outgrown its caller's memory, and so lacks some items.

@@ -45,7 +45,9 @@ func (r *getItemRequest) check() (*expression.Projection, error) {
 	return projection, first(r.checkName(), k.err(), r.Key.Err, err)
 }
 
-func (r *getItemRequest) fits(t table) error { return checkKey(r.Key.Doc, t.keySchema()) }
+func (r *getItemRequest) fits(t table) error {
+	return first(checkKey(r.Key.Doc, t.keySchema()), t.checkCurrent(r.ConsistentRead))
+}
 
 func (c *call) getItem(r *getItemRequest) error {
 	projection, err := r.check()
@@ -65,6 +67,7 @@ func (c *call) getItem(r *getItemRequest) error {
 func (c *call) answerGet(
 	r *getItemRequest, t table, projection *expression.Projection, reply *api.GetReply, err error,
 ) error {
+	c.noteLag(reply, asError(err))
 	if err == nil {
 		c.answerItem("Item", projection.Apply(reply.Record))
 	} else if !absent(asError(err)) {

@@ -380,7 +380,7 @@ func (c *call) query(r *queryRequest) error {
 		return err
 	}
 	if _, err := c.withTable(q.Table, func(t table) error {
-		if err := read.locate(t); err != nil {
+		if err := first(read.locate(t), t.checkCurrent(r.ConsistentRead)); err != nil {
 			return err
 		}
 		q.Consistent = read.asksEveryShard()
@@ -538,7 +538,7 @@ func (c *call) scan(r *scanRequest) error {
 		return err
 	}
 	if _, err := c.withTable(q.Table, func(t table) error {
-		if err := read.locate(t); err != nil || !r.ConsistentRead || !read.global() {
+		if err := first(read.locate(t), t.checkCurrent(r.ConsistentRead)); err != nil || !r.ConsistentRead || !read.global() {
 			return err
 		}
 		return errConsistentRead

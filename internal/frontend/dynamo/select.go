@@ -213,7 +213,7 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 	}
 	var queries []*api.QueryRequest
 	if _, err := c.withTable(s.Table, func(t table) (err error) {
-		if err = read.locate(t); err == nil {
+		if err = first(read.locate(t), t.checkCurrent(r.ConsistentRead)); err == nil {
 			queries, err = s.queries(read.keys[0])
 		}
 		if err == nil && r.ConsistentRead && read.global() && queries == nil {

@@ -87,6 +87,8 @@ func (s *statement) bind(t table) error {
 		return first(checkItemSize(s.Item), t.checkItem(s.Item))
 	case s.Index != nil:
 		return invalid("Reads of an index are not supported in a batch or a transaction")
+	case s.Verb == partiql.Select && t.checkCurrent(s.consistent) != nil:
+		return t.checkCurrent(s.consistent)
 	}
 	terms := conjuncts(s.Where)
 	for _, name := range t.Key {

@@ -109,6 +109,9 @@ func (s scrape) catalog(view *topology.View) {
 	for _, shard := range view.Shards() {
 		moving += len(shard.Joining)
 	}
+	if lag, known := topology.StandbyLag(view.Role(), time.Now(), 0); known {
+		s.gauge("standby_lag_seconds", "How far a standby's tables are behind the cluster that takes the writes.", lag.Seconds(), nil)
+	}
 	s.gauge("cluster_moves", "Replicas being copied, for repair or balance.", float64(moving), nil)
 	for _, t := range view.Tables() {
 		if t.Dropping {

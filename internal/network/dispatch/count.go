@@ -130,9 +130,10 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	if !resumed && p.Exact() {
 		at.Walk = req.Cursor
 	}
-	count := d.censusOfTable(p, p.RowsOf, &api.ScanRequest{Table: req.Table, Filter: req.Where()})
+	lagMs := new(uint32)
+	count := d.censusOfTable(p, p.RowsOf, &api.ScanRequest{Table: req.Table, Filter: req.Where()}, lagMs)
 	if local {
-		count = d.censusOfPartition(p, req)
+		count = d.censusOfPartition(p, req, lagMs)
 	}
 	b.advanced = !resumed // To have come to the census is a step.
 	ended := false
@@ -147,7 +148,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.QueryReply{StoppedEarly: !ended, LagMs: new(uint32)}
+	reply := &api.QueryReply{StoppedEarly: !ended, LagMs: lagMs}
 	p.SetTally(reply, total)
 	if !ended {
 		reply.Cursor = p.CensusCursor(schema.CensusPlace{InTable: cursor, Walk: at.Walk})
@@ -175,17 +176,19 @@ func (d *Dispatcher) confirmWalk(b *budget, req *api.QueryRequest, cursor string
 	}
 }
 
-func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest) countPage {
+// censusOfPartition raises lagMs to that of its pages, which only a standby has. So does censusOfTable.
+func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest, lagMs *uint32) countPage {
 	return func(ctx context.Context, cursor []byte) (schema.Tally, []byte, error) {
 		page, err := d.page(ctx, &api.QueryRequest{
 			Table: req.Table, Match: req.Match, Filter: req.Filter, Tokens: req.Tokens,
 			Project: p.CensusPaths(), Limit: schema.MaxLimit, Cursor: string(cursor),
 		})
+		*lagMs = max(*lagMs, page.GetLagMs())
 		return rowsOfAll(p, p.RowsOf, page.GetRecords()), []byte(page.GetCursor()), err
 	}
 }
 
-func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint64, table *api.ScanRequest) countPage {
+func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint64, table *api.ScanRequest, lagMs *uint32) countPage {
 	charged := 0 // Each page takes the memory of the last.
 	return func(ctx context.Context, cursor []byte) (schema.Tally, []byte, error) {
 		asked := table.CloneVT()
@@ -196,7 +199,7 @@ func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint6
 		}
 		s.charged = charged
 		page, err := s.read(ctx)
-		charged = s.charged
+		charged, *lagMs = s.charged, max(*lagMs, page.GetLagMs())
 		return rowsOfAll(p, rowsOf, page.GetRecords()), page.GetCursor(), err
 	}
 }
@@ -224,10 +227,12 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 	if s.order.Local() {
 		table.Segment, table.Segments = s.req.Segment, s.req.Segments
 	}
-	total, inTable, err := addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table))
+	lagMs := new(uint32)
+	total, inTable, err := addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table, lagMs))
 	if err != nil {
 		return nil, err
 	}
+	s.page.LagMs = greaterLag(s.page.LagMs, lagMs)
 	s.page.Count, s.at.inTable = uint64(total.Count), inTable
 	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
 		if version.Lacks(s.View().Format, version.Format5) {

@@ -49,6 +49,7 @@ func (l *leader) status(r *shard.Request) {
 			status := found.census(l.machine.view).status(l.machine.view, true)
 			status.Progress = changefeed.AsOf(l.machine.view, l.machine.progress, l.term.ClusterTime())
 			l.roll.time.addToStatus(status)
+			describeRole(status, l.machine.view.Role(), l.term.ClusterTime())
 			answer(r, &wire.CatalogReply{Status: status})
 		})
 	}

@@ -1,0 +1,38 @@
+# A standby: a restore that goes on from cut to cut
+
+## The problem
+
+Losing a region meant a cold restore, which a trial user put at eight hours for the target's data, and the restored cluster had
+no API keys. The aim was a second cluster at most 2 s behind at 50,000 operations a second, which takes writes within 10 s, with
+no second way to replicate.
+
+## The design, and what lost
+
+None of the alternatives here was built, so each "lost" is an argument and not a measurement.
+
+| Question | Chosen | Lost, and why |
+|---|---|---|
+| How records change | Ordinary bulk writes of each key's last record. The indexes then keep their own promises. | Loads into the engine: they have no index mutations. Every change in commit order: after a crash it takes records backwards, and meets values that later changes hold. |
+| Late writes of a dead follower | Each table's definition names the one follower that may write, and a new one waits until every shard has logged that. Within one follower, request ids do it. | `if_version`: a read for each write, and no answer for an absent record. A source time in each record: a new stored format, and tombstones. |
+| Who may be the follower | Its writes bear a secret number, and the catalog has only a digest. | The admin right: two more checks on the hot path, and it would not tell two followers apart. |
+| Unique values that change hands | A refused write is made after the one that gives the value up. A ring goes in one transaction. A ring too large for that has the index rebuilt. | Deleting one record of a ring for a moment: a wrong answer. Ending a batch whenever a key changes its value twice: no rings, but a busy account would end one 35 times a second. |
+| Where the position is | In the catalog's own shard object, noted before and after each cut. | In each table: every shard would log it twice a second, and every write under way would begin again. |
+| The lag | The node adds it in `Submit`, by its view from before the read. | The client's copy of the catalog may be hours old. |
+| An index that is itself behind | The catalog keeps 16 cuts with their arrival times, thinned with age, and the reply goes by the one that the index has. | Adding the two lags is wrong just after a catch-up: an index 1 s behind may lack an hour. |
+| Moving back | The old side drops its tables and restores the new side's backup. | Going on from the common cut needs the new side's changes from before its backup began, and an undo after an unplanned switch. It would save hours on large data, and is the next thing to build. |
+| The old side's later writes | `demote` puts them into its own backup, and `backup changes` prints them. | A diff of two clusters would not tell their order or their transactions. |
+
+A reply is therefore no snapshot: each record is as of its stated moment or a later cut. That would take several versions of each
+record, which the engine does not keep. The one call that promises an instant, the transactional get, is refused.
+
+## What the other cluster has given out
+
+- Tokens and feed cursors name their cluster, and were refused already.
+- The cursors of queries and scans name only a table's id, which two clusters may share. So a standby's table gets a higher id than its original.
+- The results by which retries are recognized do not come along, so a retried increment would count twice. A promoted table refuses
+  retries whose ids the other cluster can have taken before the cut, which is up to 15 s after it, and all ids from before the promotion.
+
+## Cuts twice a second
+
+A manifest named up to 256 files of each table, and gained a list for each 256. At two cuts a second a week has 4,700 lists a table,
+in a file that is stored at each cut and read ten times a second. So lists now hold 64, and are themselves put into lists.

@@ -75,7 +75,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type CatalogRequest struct {
@@ -250,6 +250,8 @@ type AlterRequest struct {
 	// CONDITION_FAILED, with TABLE_CHANGED. Neither field is part of what a request id names, and this refusal is not kept,
 	// so the change may be worked out again and sent under the same id.
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
+	// Makes an index without first holding it against a sample of the records. It is no part of what a request id names.
+	SkipSample bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
 	// Unless 0, the change is refused unless this is the standby's follower, as in Following. Nobody else may redefine its tables.
 	Follower      uint64 `protobuf:"fixed64,56,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -560,6 +562,13 @@ func (x *AlterRequest) GetIfTableVersion() uint64 {
 	return 0
 }
 
+func (x *AlterRequest) GetSkipSample() bool {
+	if x != nil {
+		return x.SkipSample
+	}
+	return false
+}
+
 func (x *AlterRequest) GetFollower() uint64 {
 	if x != nil {
 		return x.Follower
@@ -793,7 +802,7 @@ func (x *FollowBackup) GetFollowing() *Following {
 	return nil
 }
 
-// Promote lets a standby's tables take writes, or those of a demoted cluster again. A standby's needs `follower`.
+// Promote lets a standby's tables take writes, or those of a demoted cluster again.
 type Promote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Role's present epoch.
@@ -1590,6 +1599,139 @@ func (x *CreateIndex) GetMinShards() uint32 {
 	return 0
 }
 
+// IndexSample counts what an index would make of some records.
+type IndexSample struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records uint64                 `protobuf:"varint,1,opt,name=records,proto3" json:"records,omitempty"`
+	// About how many the table has.
+	TableRecords uint64 `protobuf:"varint,2,opt,name=table_records,json=tableRecords,proto3" json:"table_records,omitempty"`
+	// All of them were read.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The sample spans the order of the keys. Otherwise it has only the lowest keys of a shard.
+	Even    bool   `protobuf:"varint,4,opt,name=even,proto3" json:"even,omitempty"`
+	Entries uint64 `protobuf:"varint,5,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Of their keys and fields, for one replica, before compression.
+	EntryBytes uint64 `protobuf:"varint,6,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`
+	// The records that its types forbid.
+	Mistyped    uint64 `protobuf:"varint,7,opt,name=mistyped,proto3" json:"mistyped,omitempty"`
+	Unindexable uint64 `protobuf:"varint,8,opt,name=unindexable,proto3" json:"unindexable,omitempty"`
+	// The first of both kinds.
+	Misfits []*Unindexable `protobuf:"bytes,9,rep,name=misfits,proto3" json:"misfits,omitempty"`
+	// The entries of a unique index whose value an earlier record of the sample has too.
+	Duplicates uint64 `protobuf:"varint,10,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// Unless empty, why such a sample refuses the index.
+	Refusal       string `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexSample) Reset() {
+	*x = IndexSample{}
+	mi := &file_api_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSample) ProtoMessage() {}
+
+func (x *IndexSample) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSample.ProtoReflect.Descriptor instead.
+func (*IndexSample) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IndexSample) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *IndexSample) GetTableRecords() uint64 {
+	if x != nil {
+		return x.TableRecords
+	}
+	return 0
+}
+
+func (x *IndexSample) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *IndexSample) GetEven() bool {
+	if x != nil {
+		return x.Even
+	}
+	return false
+}
+
+func (x *IndexSample) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *IndexSample) GetEntryBytes() uint64 {
+	if x != nil {
+		return x.EntryBytes
+	}
+	return 0
+}
+
+func (x *IndexSample) GetMistyped() uint64 {
+	if x != nil {
+		return x.Mistyped
+	}
+	return 0
+}
+
+func (x *IndexSample) GetUnindexable() uint64 {
+	if x != nil {
+		return x.Unindexable
+	}
+	return 0
+}
+
+func (x *IndexSample) GetMisfits() []*Unindexable {
+	if x != nil {
+		return x.Misfits
+	}
+	return nil
+}
+
+func (x *IndexSample) GetDuplicates() uint64 {
+	if x != nil {
+		return x.Duplicates
+	}
+	return 0
+}
+
+func (x *IndexSample) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type IndexName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1600,7 +1742,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1754,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1767,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IndexName) GetTable() string {
@@ -1654,7 +1796,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1808,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1821,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -1713,7 +1855,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1867,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1880,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -1771,7 +1913,7 @@ type IndexStatusReply struct {
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1925,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1938,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -1894,7 +2036,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2048,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2061,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -1980,7 +2122,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2134,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2147,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -2060,7 +2202,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2214,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2227,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -2150,7 +2292,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2304,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2317,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -2221,7 +2363,7 @@ type NewSecretRequest struct {
 
 func (x *NewSecretRequest) Reset() {
 	*x = NewSecretRequest{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2375,7 @@ func (x *NewSecretRequest) String() string {
 func (*NewSecretRequest) ProtoMessage() {}
 
 func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2388,7 @@ func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretRequest.ProtoReflect.Descriptor instead.
 func (*NewSecretRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type NewSecretReply struct {
@@ -2261,7 +2403,7 @@ type NewSecretReply struct {
 
 func (x *NewSecretReply) Reset() {
 	*x = NewSecretReply{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2415,7 @@ func (x *NewSecretReply) String() string {
 func (*NewSecretReply) ProtoMessage() {}
 
 func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2428,7 @@ func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretReply.ProtoReflect.Descriptor instead.
 func (*NewSecretReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewSecretReply) GetSecret() string {
@@ -2314,7 +2456,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2468,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2481,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -2370,7 +2512,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2524,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2537,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -2431,7 +2573,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2585,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2598,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -2496,7 +2638,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2650,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2663,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -2595,7 +2737,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2749,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2762,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type StatusReply struct {
@@ -2634,6 +2776,8 @@ type StatusReply struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Advice about things that are not unhealthy yet.
 	Notes []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
+	// What users feel, or soon may, although nothing is down: calls that are slow or refused, and work that stands still.
+	Warnings []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The data format that the cluster is at.
 	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// The backups, and then the consumers of change feeds. Each lag is as of now.
@@ -2646,7 +2790,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2802,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2815,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -2723,6 +2867,13 @@ func (x *StatusReply) GetNotes() []string {
 	return nil
 }
 
+func (x *StatusReply) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 func (x *StatusReply) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
@@ -2766,7 +2917,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2929,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2942,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2888,7 +3039,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3051,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3064,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -2959,7 +3110,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3122,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3135,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -3014,14 +3165,15 @@ type Traffic struct {
 	Reads  []*Latency             `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
 	Writes []*Latency             `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The requests that the store could not serve, as opposed to those it refused rightly.
-	FailuresPerSecond float32 `protobuf:"fixed32,3,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	FailuresPerSecond      float32 `protobuf:"fixed32,3,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
+	InvalidWritesPerSecond float32 `protobuf:"fixed32,4,opt,name=invalid_writes_per_second,json=invalidWritesPerSecond,proto3" json:"invalid_writes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3185,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3198,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -3070,6 +3222,13 @@ func (x *Traffic) GetFailuresPerSecond() float32 {
 	return 0
 }
 
+func (x *Traffic) GetInvalidWritesPerSecond() float32 {
+	if x != nil {
+		return x.InvalidWritesPerSecond
+	}
+	return 0
+}
+
 // Latency is one bucket of a histogram. Empty ones are left out.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3082,7 +3241,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3253,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3266,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -3152,7 +3311,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3323,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3336,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -3250,7 +3409,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3421,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3434,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -3314,7 +3473,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3485,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3498,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Risk) GetTable() string {
@@ -3382,7 +3541,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3553,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3566,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -3444,7 +3603,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd5\f\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xf6\f\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3487,7 +3646,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fseen_version\x18\x1b \x01(\x04R\vseenVersion\x12\x18\n" +
 	"\astamped\x18s \x01(\bR\astamped\x12&\n" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
-	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1a\n" +
+	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1f\n" +
+	"\vskip_sample\x18v \x01(\bR\n" +
+	"skipSample\x12\x1a\n" +
 	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
 	"\x06change\"\\\n" +
 	"\fFollowBackup\x12\x14\n" +
@@ -3558,7 +3719,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\x12&\n" +
 	"\x0ecreated_shards\x18\x91\x01 \x01(\rR\rcreatedShards\x12\x1e\n" +
 	"\n" +
-	"min_shards\x18\x92\x01 \x01(\rR\tminShards\"7\n" +
+	"min_shards\x18\x92\x01 \x01(\rR\tminShards\"\xdf\x02\n" +
+	"\vIndexSample\x12\x18\n" +
+	"\arecords\x18\x01 \x01(\x04R\arecords\x12#\n" +
+	"\rtable_records\x18\x02 \x01(\x04R\ftableRecords\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x12\n" +
+	"\x04even\x18\x04 \x01(\bR\x04even\x12\x18\n" +
+	"\aentries\x18\x05 \x01(\x04R\aentries\x12\x1f\n" +
+	"\ventry_bytes\x18\x06 \x01(\x04R\n" +
+	"entryBytes\x12\x1a\n" +
+	"\bmistyped\x18\a \x01(\x04R\bmistyped\x12 \n" +
+	"\vunindexable\x18\b \x01(\x04R\vunindexable\x124\n" +
+	"\amisfits\x18\t \x03(\v2\x1a.ledgerline.v1.UnindexableR\amisfits\x12\x1e\n" +
+	"\n" +
+	"duplicates\x18\n" +
+	" \x01(\x04R\n" +
+	"duplicates\x12\x18\n" +
+	"\arefusal\x18\v \x01(\tR\arefusal\"7\n" +
 	"\tIndexName\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\"i\n" +
@@ -3643,7 +3820,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\x8b\x03\n" +
+	"\rStatusRequest\"\xa7\x03\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -3652,7 +3829,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.ledgerline.v1.ShardStatusR\x06shards\x129\n" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
-	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
+	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x1a\n" +
+	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
 	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
@@ -3678,11 +3856,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12(\n" +
-	"\bcrashing\x18\x9a\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\bcrashing\"\x97\x01\n" +
+	"\bcrashing\x18\x9a\x03 \x03(\rB\v\xca\xf3\x18\aShardIDR\bcrashing\"\xd2\x01\n" +
 	"\aTraffic\x12,\n" +
 	"\x05reads\x18\x01 \x03(\v2\x16.ledgerline.v1.LatencyR\x05reads\x12.\n" +
 	"\x06writes\x18\x02 \x03(\v2\x16.ledgerline.v1.LatencyR\x06writes\x12.\n" +
-	"\x13failures_per_second\x18\x03 \x01(\x02R\x11failuresPerSecond\"V\n" +
+	"\x13failures_per_second\x18\x03 \x01(\x02R\x11failuresPerSecond\x129\n" +
+	"\x19invalid_writes_per_second\x18\x04 \x01(\x02R\x16invalidWritesPerSecond\"V\n" +
 	"\aLatency\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x02R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x02R\x04toMs\x12\x1d\n" +
@@ -3714,11 +3893,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\x89\a\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xd0\a\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
-	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12@\n" +
+	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12E\n" +
+	"\vSampleIndex\x12\x1a.ledgerline.v1.CreateIndex\x1a\x1a.ledgerline.v1.IndexSample\x12@\n" +
 	"\fNoteProgress\x12\x17.ledgerline.v1.Progress\x1a\x17.ledgerline.v1.Progress\x12B\n" +
 	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12W\n" +
 	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
@@ -3743,7 +3923,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -3761,61 +3941,63 @@ var file_api_admin_proto_goTypes = []any{
 	(*SetExpiry)(nil),            // 13: ledgerline.v1.SetExpiry
 	(*Reshard)(nil),              // 14: ledgerline.v1.Reshard
 	(*CreateIndex)(nil),          // 15: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),            // 16: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 17: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 18: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 19: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 20: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 21: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 22: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 23: ledgerline.v1.RevocationLists
-	(*NewSecretRequest)(nil),     // 24: ledgerline.v1.NewSecretRequest
-	(*NewSecretReply)(nil),       // 25: ledgerline.v1.NewSecretReply
-	(*RevokeReply)(nil),          // 26: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 27: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 28: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 29: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 30: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 31: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 32: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 33: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 34: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 35: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 36: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 37: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 38: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 39: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 40: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 41: ledgerline.v1.APIKey
-	(*Following)(nil),            // 42: ledgerline.v1.Following
-	(*FieldType)(nil),            // 43: ledgerline.v1.FieldType
-	(*Label)(nil),                // 44: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 45: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 46: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 47: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 48: ledgerline.v1.Index
-	(*Spread)(nil),               // 49: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 50: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 51: ledgerline.v1.Progress
-	(*Node)(nil),                 // 52: ledgerline.v1.Node
-	(*Disk)(nil),                 // 53: ledgerline.v1.Disk
-	(*Shard)(nil),                // 54: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 55: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 56: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 57: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 58: ledgerline.v1.TopRequest
-	(*Delta)(nil),                // 59: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 60: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 61: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 62: ledgerline.v1.TopReply
+	(*IndexSample)(nil),          // 16: ledgerline.v1.IndexSample
+	(*IndexName)(nil),            // 17: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 18: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 19: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 20: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 21: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 22: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 23: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 24: ledgerline.v1.RevocationLists
+	(*NewSecretRequest)(nil),     // 25: ledgerline.v1.NewSecretRequest
+	(*NewSecretReply)(nil),       // 26: ledgerline.v1.NewSecretReply
+	(*RevokeReply)(nil),          // 27: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 28: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 29: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 30: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 31: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 32: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 33: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 34: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 35: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 36: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 37: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 38: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 39: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 40: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 41: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 42: ledgerline.v1.APIKey
+	(*Following)(nil),            // 43: ledgerline.v1.Following
+	(*FieldType)(nil),            // 44: ledgerline.v1.FieldType
+	(*Label)(nil),                // 45: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 46: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 47: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 48: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 49: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 50: ledgerline.v1.Index
+	(*Spread)(nil),               // 51: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 52: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 53: ledgerline.v1.Progress
+	(*Node)(nil),                 // 54: ledgerline.v1.Node
+	(*Disk)(nil),                 // 55: ledgerline.v1.Disk
+	(*Shard)(nil),                // 56: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 57: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 58: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 59: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 60: ledgerline.v1.TopRequest
+	(*Delta)(nil),                // 61: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 62: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 63: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 64: ledgerline.v1.TopReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
 	15, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	16, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	16, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	16, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	17, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	17, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	17, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	17, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	18, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
 	12, // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
 	14, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
 	13, // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
@@ -3826,73 +4008,76 @@ var file_api_admin_proto_depIdxs = []int32{
 	5,  // 13: ledgerline.v1.AlterRequest.promote:type_name -> ledgerline.v1.Promote
 	6,  // 14: ledgerline.v1.AlterRequest.demote:type_name -> ledgerline.v1.Demote
 	7,  // 15: ledgerline.v1.AlterRequest.follow_keys:type_name -> ledgerline.v1.FollowKeys
-	41, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	42, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	2,  // 17: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	42, // 18: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
-	41, // 19: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
-	43, // 20: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	44, // 21: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	43, // 18: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
+	42, // 19: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
+	44, // 20: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	45, // 21: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
 	15, // 22: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	45, // 23: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	46, // 24: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	44, // 25: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	45, // 26: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	45, // 27: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	16, // 28: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	47, // 29: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	16, // 30: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	48, // 31: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	49, // 32: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	50, // 33: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	22, // 34: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	50, // 35: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 36: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	29, // 37: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	32, // 38: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	37, // 39: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	19, // 40: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	51, // 41: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	52, // 42: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	53, // 43: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	35, // 44: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	34, // 45: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	33, // 46: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	36, // 47: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	36, // 48: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	54, // 49: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	55, // 50: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	39, // 51: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 52: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 53: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	16, // 54: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	51, // 55: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	20, // 56: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	56, // 57: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	30, // 58: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	38, // 59: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	57, // 60: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	23, // 61: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	24, // 62: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	27, // 63: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	58, // 64: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	59, // 65: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	18, // 66: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	19, // 67: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	51, // 68: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	21, // 69: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	60, // 70: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	31, // 71: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	40, // 72: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	61, // 73: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	26, // 74: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	25, // 75: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	28, // 76: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	62, // 77: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	65, // [65:78] is the sub-list for method output_type
-	52, // [52:65] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	46, // 23: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	47, // 24: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	45, // 25: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	46, // 26: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	46, // 27: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	17, // 28: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	48, // 29: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	49, // 30: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	17, // 31: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	50, // 32: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	51, // 33: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	52, // 34: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	23, // 35: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	52, // 36: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 37: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	30, // 38: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	33, // 39: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	38, // 40: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	20, // 41: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	53, // 42: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	54, // 43: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	55, // 44: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	36, // 45: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	35, // 46: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	34, // 47: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	37, // 48: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	37, // 49: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	56, // 50: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	57, // 51: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	40, // 52: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 53: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 54: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	17, // 55: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	15, // 56: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	53, // 57: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	21, // 58: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	58, // 59: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	31, // 60: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	39, // 61: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	59, // 62: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	24, // 63: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	25, // 64: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	28, // 65: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	60, // 66: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	61, // 67: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	19, // 68: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	20, // 69: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	16, // 70: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	53, // 71: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	22, // 72: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	62, // 73: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	32, // 74: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	41, // 75: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	63, // 76: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	27, // 77: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	26, // 78: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	29, // 79: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	64, // 80: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	67, // [67:81] is the sub-list for method output_type
+	53, // [53:67] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3935,14 +4120,14 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_EnableApiKey)(nil),
 	}
 	file_api_admin_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

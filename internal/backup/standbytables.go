@@ -233,7 +233,7 @@ func (f *follower) createIndexes(ctx context.Context, t, wanted *api.Table, stat
 		if create.Definition.Shards = cmp.Or(uint32(f.Shards), x.Definition.Shards); f.Shards == 0 {
 			create.CreatedShards, create.MinShards = x.CreatedShards, x.MinShards
 		}
-		if err := f.alterTable(ctx, t, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+		if err := f.alterTable(ctx, t, &api.AlterRequest{SkipSample: true, Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/internal/backup"
-	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/cli/progress"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
@@ -29,13 +28,13 @@ With --follow it then keeps up with the backup, and the tables refuse writes unt
 	}
 	var options backup.RestoreOptions
 	flags := cmd.Flags()
-	from := flags.String("from", "", placeHelp)
+	openPlace := placeFlags(cmd, "from")
 	flags.TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339Nano},
 		"the moment, such as 2027-01-05T14:30:00Z (default: the last that the backup has)")
 	flags.StringSliceVar(&options.Tables, "table", nil, "restore only these tables")
 	flags.StringVar(&options.As, "as", "", "another name for the one table")
 	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")
-	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many files are loaded at a time")
+	flags.IntVar(&options.Workers, "workers", backup.RestoreWorkers(), "how many files are loaded at a time")
 	flags.BoolVar(&options.ResumeExpiry, "resume-expiry", false,
 		"have records expire as they did, which deletes those that have come due since")
 	flags.StringVar((*string)(&options.Definitions), "definitions", "",
@@ -46,9 +45,9 @@ With --follow it then keeps up with the backup, and the tables refuse writes unt
 	follow := flags.Bool("follow", false, "make the cluster a standby, and keep it up with the backup until Ctrl-C")
 	replace := flags.Bool("replace", false, "with --follow, drop the tables of a demoted cluster, or of another backup's standby")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		place, err := store.Open(*from)
+		place, err := openPlace()
 		if err != nil {
-			return fmt.Errorf("--from: %w", err)
+			return err
 		}
 		if options.Shards < 0 || options.Shards > schema.MaxShards {
 			return fmt.Errorf("--shards must be from 1 to %d", schema.MaxShards)
@@ -71,7 +70,7 @@ With --follow it then keeps up with the backup, and the tables refuse writes unt
 				}
 			}
 			following := backup.FollowOptions{Replace: *replace, Shards: options.Shards, Workers: options.Workers, Progress: options.Progress}
-			if following.Place, err = lastingPlace(*from); err != nil {
+			if following.Place, err = lastingPlace(flags.Lookup("from").Value.String()); err != nil {
 				return fmt.Errorf("--from: %w", err)
 			}
 			return r.follow(ctx, place, following, clearBar)

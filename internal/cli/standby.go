@@ -63,9 +63,13 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 		Example: "  ledgerline promote --addr standby:7100",
 		Args:    argsFrom(0, 0),
 	}
-	options := backup.PromoteOptions{Open: store.Open}
-	flags := cmd.Flags()
-	from := flags.String("from", "", "where the backup is, if not where the standby has followed it: "+placeHelp)
+	openPlace, flags := placeFlags(cmd, "from"), cmd.Flags()
+	from := flags.Lookup("from")
+	from.Usage = "where the backup is, if not where the standby has followed it"
+	options := backup.PromoteOptions{Open: func(place string) (store.Store, error) {
+		_ = from.Value.Set(place) // Any text will do.
+		return openPlace()
+	}}
 	flags.BoolVar(&options.WithoutBackup, "without-backup", false, "the backup is lost: go on from the cut that the standby has")
 	flags.BoolVar(&options.AcceptPartialCut, "accept-partial-cut", false,
 		"with --without-backup, do so even if the standby has only a part of a cut, and so of some transactions")
@@ -73,10 +77,10 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 		switch {
 		case options.AcceptPartialCut && !options.WithoutBackup:
 			return errors.New("--accept-partial-cut needs --without-backup")
-		case options.WithoutBackup && *from != "":
+		case options.WithoutBackup && from.Changed:
 			return errors.New("give either --from or --without-backup")
 		}
-		if options.Place, err = lastingPlace(*from); err != nil {
+		if options.Place, err = lastingPlace(from.Value.String()); err != nil {
 			return fmt.Errorf("--from: %w", err)
 		}
 		var clearBar func()
@@ -111,11 +115,11 @@ standby then loses nothing. The tables can still be read. Run again after a cras
 		Example: "  ledgerline demote --to s3://backups/east",
 		Args:    argsFrom(0, 0),
 	}
-	to := cmd.Flags().String("to", "", "the cluster's backup: "+placeHelp)
+	openPlace := placeFlags(cmd, "to")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		place, err := store.Open(*to)
+		place, err := openPlace()
 		if err != nil {
-			return fmt.Errorf("--to: %w", err)
+			return err
 		}
 		cut, err := backup.Demote(ctx, r.Client, place, backup.Options{Warn: warnTo(r.notes)})
 		if err != nil {
@@ -136,12 +140,12 @@ After a standby was promoted unplanned, these are the writes that it lacks.`,
 		Example: "  ledgerline backup changes --from s3://backups/east --after 2027-01-05T14:30:00.123456Z >later.jsonl",
 		Args:    argsFrom(0, 0),
 	}
-	from := cmd.Flags().String("from", "", placeHelp)
+	openPlace := placeFlags(cmd, "from")
 	after := cmd.Flags().Time("after", time.Time{}, []string{time.RFC3339Nano}, "the moment, such as 2027-01-05T14:30:00Z")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		place, err := store.Open(*from)
+		place, err := openPlace()
 		if err != nil {
-			return fmt.Errorf("--from: %w", err)
+			return err
 		}
 		if after.IsZero() {
 			return errors.New("say from when on, with --after")

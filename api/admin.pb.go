@@ -3594,7 +3594,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"m\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x11api/restore.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"m\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
@@ -3893,7 +3893,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\xd0\a\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xa2\b\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -3908,7 +3908,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12K\n" +
 	"\tNewSecret\x12\x1f.ledgerline.v1.NewSecretRequest\x1a\x1d.ledgerline.v1.NewSecretReply\x12?\n" +
 	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x129\n" +
-	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x17.ledgerline.v1.TopReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x17.ledgerline.v1.TopReply\x12P\n" +
+	"\n" +
+	"LoadBackup\x12 .ledgerline.v1.LoadBackupRequest\x1a\x1e.ledgerline.v1.LoadBackupReply0\x01B&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -3986,10 +3988,12 @@ var file_api_admin_proto_goTypes = []any{
 	(*CheckReplicasRequest)(nil), // 58: ledgerline.v1.CheckReplicasRequest
 	(*TrailRequest)(nil),         // 59: ledgerline.v1.TrailRequest
 	(*TopRequest)(nil),           // 60: ledgerline.v1.TopRequest
-	(*Delta)(nil),                // 61: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 62: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 63: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 64: ledgerline.v1.TopReply
+	(*LoadBackupRequest)(nil),    // 61: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 62: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 63: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 64: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 65: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 66: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -4059,22 +4063,24 @@ var file_api_admin_proto_depIdxs = []int32{
 	25, // 64: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
 	28, // 65: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
 	60, // 66: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	61, // 67: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	19, // 68: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	20, // 69: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	16, // 70: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	53, // 71: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	22, // 72: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	62, // 73: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	32, // 74: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	41, // 75: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	63, // 76: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	27, // 77: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	26, // 78: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	29, // 79: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	64, // 80: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	67, // [67:81] is the sub-list for method output_type
-	53, // [53:67] is the sub-list for method input_type
+	61, // 67: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	62, // 68: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	19, // 69: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	20, // 70: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	16, // 71: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	53, // 72: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	22, // 73: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	63, // 74: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	32, // 75: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	41, // 76: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	64, // 77: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	27, // 78: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	26, // 79: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	29, // 80: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	65, // 81: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	66, // 82: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	68, // [68:83] is the sub-list for method output_type
+	53, // [53:68] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name
 	53, // [53:53] is the sub-list for extension extendee
 	0,  // [0:53] is the sub-list for field type_name
@@ -4090,6 +4096,7 @@ func file_api_admin_proto_init() {
 	file_api_consistency_proto_init()
 	file_api_data_proto_init()
 	file_api_ids_proto_init()
+	file_api_restore_proto_init()
 	file_api_top_proto_init()
 	file_api_trail_proto_init()
 	file_api_admin_proto_msgTypes[2].OneofWrappers = []any{

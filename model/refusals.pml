@@ -39,7 +39,7 @@ bool deposed, staleInCall, redefined, refused, confirmed, told, written;
 #ifdef NO_BARRIER
 #define mayTell refused
 #else
-#define mayTell confirmed
+#define mayTell (refused && confirmed)
 #endif
 #ifdef NO_SAME_TABLE
 #define sameTable true
@@ -58,7 +58,8 @@ end:
   :: d_step { !calling -> calling = true; ownedInCall = has(committed); staleInCall = deposed }
   :: d_step { calling && !fetched -> fetched = true; through = committed }
   :: d_step { calling && !refused && caughtUp && seemsOwner -> refused = true }
-  :: d_step { refused && !deposed -> confirmed = true }
+  /* The barrier begins with the claim, so it may pass before the refusal. */
+  :: d_step { calling && !deposed -> confirmed = true }
   :: d_step { mayTell && sameTable && !told -> told = true; assert(ownedInCall && !staleInCall && !written) }
   /* The abort meets another definition, so it has no effect. The next attempt needs no claim. */
   :: d_step { refused && redefined && !deposed && !told -> written = true }

@@ -660,6 +660,7 @@ type Request struct {
 	//	*Request_Repair
 	//	*Request_AwaitIntents
 	//	*Request_AwaitOrListIntents
+	//	*Request_Permit
 	//	*Request_ListPending
 	//	*Request_PendingValues
 	//	*Request_Reconcile
@@ -943,6 +944,15 @@ func (x *Request) GetAwaitOrListIntents() bool {
 	return false
 }
 
+func (x *Request) GetPermit() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Permit); ok {
+			return x.Permit
+		}
+	}
+	return false
+}
+
 func (x *Request) GetListPending() *ListPending {
 	if x != nil {
 		if x, ok := x.Op.(*Request_ListPending); ok {
@@ -1173,6 +1183,11 @@ type Request_AwaitOrListIntents struct {
 	AwaitOrListIntents bool `protobuf:"varint,187,opt,name=await_or_list_intents,json=awaitOrListIntents,proto3,oneof"`
 }
 
+type Request_Permit struct {
+	// From a unique index's shard to a source, which is to end its last Permit and issue another.
+	Permit bool `protobuf:"varint,58,opt,name=permit,proto3,oneof"`
+}
+
 type Request_ListPending struct {
 	// From a unique index's shard to each replica of a source that it has yet to catch up with, and back. Neither has a reply.
 	ListPending *ListPending `protobuf:"bytes,185,opt,name=list_pending,json=listPending,proto3,oneof"`
@@ -1283,6 +1298,8 @@ func (*Request_AwaitIntents) isRequest_Op() {}
 
 func (*Request_AwaitOrListIntents) isRequest_Op() {}
 
+func (*Request_Permit) isRequest_Op() {}
+
 func (*Request_ListPending) isRequest_Op() {}
 
 func (*Request_PendingValues) isRequest_Op() {}
@@ -1375,6 +1392,8 @@ type Reply struct {
 	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// To a claim: its value may have been let go as late as this, so the write must get a later commit time.
 	ReleasedUs int64 `protobuf:"varint,72,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
+	// To a claim: it has yet to be logged, and is granted under its permit.
+	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -1402,6 +1421,7 @@ type Reply struct {
 	//	*Reply_TxnAborted
 	//	*Reply_Trail
 	//	*Reply_PendingValues
+	//	*Reply_Permit
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1463,6 +1483,13 @@ func (x *Reply) GetReleasedUs() int64 {
 		return x.ReleasedUs
 	}
 	return 0
+}
+
+func (x *Reply) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 func (x *Reply) GetResult() isReply_Result {
@@ -1697,6 +1724,15 @@ func (x *Reply) GetPendingValues() *PendingValues {
 	return nil
 }
 
+func (x *Reply) GetPermit() *Permit {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Permit); ok {
+			return x.Permit
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1802,6 +1838,10 @@ type Reply_PendingValues struct {
 	PendingValues *PendingValues `protobuf:"bytes,187,opt,name=pending_values,json=pendingValues,proto3,oneof"`
 }
 
+type Reply_Permit struct {
+	Permit *Permit `protobuf:"bytes,58,opt,name=permit,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1851,6 +1891,8 @@ func (*Reply_TxnAborted) isReply_Result() {}
 func (*Reply_Trail) isReply_Result() {}
 
 func (*Reply_PendingValues) isReply_Result() {}
+
+func (*Reply_Permit) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
@@ -1913,7 +1955,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xf6\x10\n" +
+	"\x06ANSWER\x10\x03\"\x90\x11\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1943,7 +1985,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
 	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x124\n" +
-	"\x15await_or_list_intents\x18\xbb\x01 \x01(\bH\x00R\x12awaitOrListIntents\x12B\n" +
+	"\x15await_or_list_intents\x18\xbb\x01 \x01(\bH\x00R\x12awaitOrListIntents\x12\x18\n" +
+	"\x06permit\x18: \x01(\bH\x00R\x06permit\x12B\n" +
 	"\flist_pending\x18\xb9\x01 \x01(\v2\x1c.ledgerline.wire.ListPendingH\x00R\vlistPending\x12H\n" +
 	"\x0epending_values\x18\xba\x01 \x01(\v2\x1e.ledgerline.wire.PendingValuesH\x00R\rpendingValues\x12\x1e\n" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
@@ -1964,7 +2007,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x9f\f\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xe8\f\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1972,7 +2015,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	" \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x1f\n" +
 	"\vreleased_us\x18H \x01(\x03R\n" +
-	"releasedUs\x121\n" +
+	"releasedUs\x12\x14\n" +
+	"\x05early\x18\v \x01(\bR\x05early\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +
@@ -1999,7 +2043,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\vtxn_aborted\x18\xc7\x01 \x01(\bH\x00R\n" +
 	"txnAborted\x122\n" +
 	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trail\x12H\n" +
-	"\x0epending_values\x18\xbb\x01 \x01(\v2\x1e.ledgerline.wire.PendingValuesH\x00R\rpendingValuesB\b\n" +
+	"\x0epending_values\x18\xbb\x01 \x01(\v2\x1e.ledgerline.wire.PendingValuesH\x00R\rpendingValues\x121\n" +
+	"\x06permit\x18: \x01(\v2\x17.ledgerline.wire.PermitH\x00R\x06permitB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -2089,6 +2134,7 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.TransactGetReply)(nil),     // 69: ledgerline.v1.TransactGetReply
 	(*TxnVote)(nil),                  // 70: ledgerline.wire.TxnVote
 	(*api.TrailReply)(nil),           // 71: ledgerline.v1.TrailReply
+	(*Permit)(nil),                   // 72: ledgerline.wire.Permit
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -2166,11 +2212,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	70, // 72: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
 	71, // 73: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
 	38, // 74: ledgerline.wire.Reply.pending_values:type_name -> ledgerline.wire.PendingValues
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	72, // 75: ledgerline.wire.Reply.permit:type_name -> ledgerline.wire.Permit
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2226,6 +2273,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
 		(*Request_AwaitOrListIntents)(nil),
+		(*Request_Permit)(nil),
 		(*Request_ListPending)(nil),
 		(*Request_PendingValues)(nil),
 		(*Request_Reconcile)(nil),
@@ -2268,6 +2316,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_TxnAborted)(nil),
 		(*Reply_Trail)(nil),
 		(*Reply_PendingValues)(nil),
+		(*Reply_Permit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

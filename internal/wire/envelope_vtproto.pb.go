@@ -515,6 +515,15 @@ func (m *Request_AwaitOrListIntents) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Permit) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Permit)(nil)
+	}
+	r := new(Request_Permit)
+	r.Permit = m.Permit
+	return r
+}
+
 func (m *Request_ListPending) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_ListPending)(nil)
@@ -722,6 +731,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Follower = m.Follower
 	r.Leader = m.Leader
 	r.ReleasedUs = m.ReleasedUs
+	r.Early = m.Early
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -1027,6 +1037,15 @@ func (m *Reply_PendingValues) CloneVT() isReply_Result {
 	}
 	r := new(Reply_PendingValues)
 	r.PendingValues = m.PendingValues.CloneVT()
+	return r
+}
+
+func (m *Reply_Permit) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Permit)(nil)
+	}
+	r := new(Reply_Permit)
+	r.Permit = m.Permit.CloneVT()
 	return r
 }
 
@@ -2130,6 +2149,23 @@ func (this *Request_AwaitIntents) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Permit) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Permit)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Permit != that.Permit {
+		return false
+	}
+	return true
+}
+
 func (this *Request_Pull) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_Pull)
 	if !ok {
@@ -2593,6 +2629,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Leader != that.Leader {
 		return false
 	}
+	if this.Early != that.Early {
+		return false
+	}
 	if this.ReleasedUs != that.ReleasedUs {
 		return false
 	}
@@ -2989,6 +3028,31 @@ func (this *Reply_CheckReplicas) EqualVT(thatIface isReply_Result) bool {
 				return false
 			}
 		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Permit) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Permit)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Permit, that.Permit; p != q {
+		if p == nil {
+			p = &Permit{}
+		}
+		if q == nil {
+			q = &Permit{}
+		}
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -4384,6 +4448,25 @@ func (m *Request_AwaitIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
+func (m *Request_Permit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Permit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Permit {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xd0
+	return len(dAtA) - i, nil
+}
 func (m *Request_Pull) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4892,6 +4975,16 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Early {
+		i--
+		if m.Early {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Leader != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
 		i--
@@ -5278,6 +5371,27 @@ func (m *Reply_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Permit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Permit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Permit != nil {
+		size, err := m.Permit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6145,6 +6259,15 @@ func (m *Request_AwaitIntents) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Request_Permit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Request_Pull) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6412,6 +6535,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
 	}
+	if m.Early {
+		n += 2
+	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
 	}
@@ -6622,6 +6748,18 @@ func (m *Reply_CheckReplicas) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.CheckReplicas)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Permit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Permit != nil {
+		l = m.Permit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9025,6 +9163,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_AwaitIntents{AwaitIntents: b}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Permit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_Permit{Permit: b}
 		case 62:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pull", wireType)
@@ -10286,6 +10445,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Early = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bucket", wireType)
@@ -10628,6 +10807,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_CheckReplicas{CheckReplicas: v}
+			}
+			iNdEx = postIndex
+		case 58:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Permit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Permit); ok {
+				if err := oneof.Permit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Permit{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Permit{Permit: v}
 			}
 			iNdEx = postIndex
 		case 62:

@@ -22,6 +22,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type IndexCommand_Permitted int32
+
+const (
+	IndexCommand_UNCHANGED IndexCommand_Permitted = 0
+	IndexCommand_BEGINS    IndexCommand_Permitted = 1
+	IndexCommand_ENDS      IndexCommand_Permitted = 2
+)
+
+// Enum value maps for IndexCommand_Permitted.
+var (
+	IndexCommand_Permitted_name = map[int32]string{
+		0: "UNCHANGED",
+		1: "BEGINS",
+		2: "ENDS",
+	}
+	IndexCommand_Permitted_value = map[string]int32{
+		"UNCHANGED": 0,
+		"BEGINS":    1,
+		"ENDS":      2,
+	}
+)
+
+func (x IndexCommand_Permitted) Enum() *IndexCommand_Permitted {
+	p := new(IndexCommand_Permitted)
+	*p = x
+	return p
+}
+
+func (x IndexCommand_Permitted) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IndexCommand_Permitted) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_indexstate_proto_enumTypes[0].Descriptor()
+}
+
+func (IndexCommand_Permitted) Type() protoreflect.EnumType {
+	return &file_internal_wire_indexstate_proto_enumTypes[0]
+}
+
+func (x IndexCommand_Permitted) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IndexCommand_Permitted.Descriptor instead.
+func (IndexCommand_Permitted) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_indexstate_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // IndexCommand is one step in an index shard's log. One field is set, besides `source`.
 type IndexCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -48,6 +97,8 @@ type IndexCommand struct {
 	Cutover *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
 	// With `retired`: another build of the index enforces all that this one does.
 	Redundant bool `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// The source's claims may be granted early from here on, or none will be and all have been logged.
+	Permit IndexCommand_Permitted `protobuf:"varint,24,opt,name=permit,proto3,enum=ledgerline.wire.IndexCommand_Permitted" json:"permit,omitempty"`
 	// Alone or with `define`: see IndexState.
 	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	// With validated: the values that several records of a rebuild still share. From format 5 on.
@@ -191,6 +242,13 @@ func (x *IndexCommand) GetRedundant() bool {
 	return false
 }
 
+func (x *IndexCommand) GetPermit() IndexCommand_Permitted {
+	if x != nil {
+		return x.Permit
+	}
+	return IndexCommand_UNCHANGED
+}
+
 func (x *IndexCommand) GetRecordsMoves() bool {
 	if x != nil {
 		return x.RecordsMoves
@@ -241,7 +299,9 @@ type IndexState struct {
 	// Rows may have moved before this build began.
 	MovedBefore bool `protobuf:"varint,22,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
 	// Moves are recorded, and walks are exact. It is set for good by the first leader that hears of data format 6.
-	RecordsMoves  bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	// The sources of which the leader may have granted claims that it has yet to log.
+	Permitted     []api.ShardID `protobuf:"varint,24,rep,packed,name=permitted,proto3" json:"permitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +497,13 @@ func (x *IndexState) GetRecordsMoves() bool {
 	return false
 }
 
+func (x *IndexState) GetPermitted() []api.ShardID {
+	if x != nil {
+		return x.Permitted
+	}
+	return nil
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -503,7 +570,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xab\x05\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x9e\x06\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
 	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
@@ -519,9 +586,15 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\rlogged_vector\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\floggedVector\x12\x18\n" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
-	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12#\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12?\n" +
+	"\x06permit\x18\x18 \x01(\x0e2'.ledgerline.wire.IndexCommand.PermittedR\x06permit\x12#\n" +
 	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x121\n" +
-	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"\x9c\a\n" +
+	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"0\n" +
+	"\tPermitted\x12\r\n" +
+	"\tUNCHANGED\x10\x00\x12\n" +
+	"\n" +
+	"\x06BEGINS\x10\x01\x12\b\n" +
+	"\x04ENDS\x10\x02\"\xc7\a\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -550,7 +623,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\x12.\n" +
 	"\x05moves\x18\x15 \x01(\v2\x18.ledgerline.wire.MoveLogR\x05moves\x12!\n" +
 	"\fmoved_before\x18\x16 \x01(\bR\vmovedBefore\x12#\n" +
-	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\"\x88\x01\n" +
+	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x12)\n" +
+	"\tpermitted\x18\x18 \x03(\rB\v\xca\xf3\x18\aShardIDR\tpermitted\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
@@ -569,43 +643,46 @@ func file_internal_wire_indexstate_proto_rawDescGZIP() []byte {
 	return file_internal_wire_indexstate_proto_rawDescData
 }
 
+var file_internal_wire_indexstate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_indexstate_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_indexstate_proto_goTypes = []any{
-	(*IndexCommand)(nil),    // 0: ledgerline.wire.IndexCommand
-	(*IndexState)(nil),      // 1: ledgerline.wire.IndexState
-	(*ChunkAhead)(nil),      // 2: ledgerline.wire.ChunkAhead
-	(*Feed)(nil),            // 3: ledgerline.wire.Feed
-	(*Intent)(nil),          // 4: ledgerline.wire.Intent
-	(*Chunk)(nil),           // 5: ledgerline.wire.Chunk
-	(*api.Table)(nil),       // 6: ledgerline.v1.Table
-	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
-	(*Incarnation)(nil),     // 8: ledgerline.wire.Incarnation
-	(*api.ReshardStep)(nil), // 9: ledgerline.v1.ReshardStep
-	(*api.Duplicate)(nil),   // 10: ledgerline.v1.Duplicate
-	(*MoveLog)(nil),         // 11: ledgerline.wire.MoveLog
-	(*Position)(nil),        // 12: ledgerline.wire.Position
+	(IndexCommand_Permitted)(0), // 0: ledgerline.wire.IndexCommand.Permitted
+	(*IndexCommand)(nil),        // 1: ledgerline.wire.IndexCommand
+	(*IndexState)(nil),          // 2: ledgerline.wire.IndexState
+	(*ChunkAhead)(nil),          // 3: ledgerline.wire.ChunkAhead
+	(*Feed)(nil),                // 4: ledgerline.wire.Feed
+	(*Intent)(nil),              // 5: ledgerline.wire.Intent
+	(*Chunk)(nil),               // 6: ledgerline.wire.Chunk
+	(*api.Table)(nil),           // 7: ledgerline.v1.Table
+	(*api.Spread)(nil),          // 8: ledgerline.v1.Spread
+	(*Incarnation)(nil),         // 9: ledgerline.wire.Incarnation
+	(*api.ReshardStep)(nil),     // 10: ledgerline.v1.ReshardStep
+	(*api.Duplicate)(nil),       // 11: ledgerline.v1.Duplicate
+	(*MoveLog)(nil),             // 12: ledgerline.wire.MoveLog
+	(*Position)(nil),            // 13: ledgerline.wire.Position
 }
 var file_internal_wire_indexstate_proto_depIdxs = []int32{
-	3,  // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
-	4,  // 1: ledgerline.wire.IndexCommand.intent:type_name -> ledgerline.wire.Intent
-	5,  // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
-	6,  // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
-	7,  // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
-	8,  // 5: ledgerline.wire.IndexCommand.logged_vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 6: ledgerline.wire.IndexCommand.cutover:type_name -> ledgerline.v1.ReshardStep
-	10, // 7: ledgerline.wire.IndexCommand.shared:type_name -> ledgerline.v1.Duplicate
-	2,  // 8: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
-	0,  // 9: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
-	7,  // 10: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
-	8,  // 11: ledgerline.wire.IndexState.logged_vector:type_name -> ledgerline.wire.Incarnation
-	10, // 12: ledgerline.wire.IndexState.shared:type_name -> ledgerline.v1.Duplicate
-	11, // 13: ledgerline.wire.IndexState.moves:type_name -> ledgerline.wire.MoveLog
-	12, // 14: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
+	5,  // 1: ledgerline.wire.IndexCommand.intent:type_name -> ledgerline.wire.Intent
+	6,  // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
+	7,  // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
+	8,  // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
+	9,  // 5: ledgerline.wire.IndexCommand.logged_vector:type_name -> ledgerline.wire.Incarnation
+	10, // 6: ledgerline.wire.IndexCommand.cutover:type_name -> ledgerline.v1.ReshardStep
+	0,  // 7: ledgerline.wire.IndexCommand.permit:type_name -> ledgerline.wire.IndexCommand.Permitted
+	11, // 8: ledgerline.wire.IndexCommand.shared:type_name -> ledgerline.v1.Duplicate
+	3,  // 9: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
+	1,  // 10: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
+	8,  // 11: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
+	9,  // 12: ledgerline.wire.IndexState.logged_vector:type_name -> ledgerline.wire.Incarnation
+	11, // 13: ledgerline.wire.IndexState.shared:type_name -> ledgerline.v1.Duplicate
+	12, // 14: ledgerline.wire.IndexState.moves:type_name -> ledgerline.wire.MoveLog
+	13, // 15: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_indexstate_proto_init() }
@@ -620,13 +697,14 @@ func file_internal_wire_indexstate_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_indexstate_proto_rawDesc), len(file_internal_wire_indexstate_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_indexstate_proto_goTypes,
 		DependencyIndexes: file_internal_wire_indexstate_proto_depIdxs,
+		EnumInfos:         file_internal_wire_indexstate_proto_enumTypes,
 		MessageInfos:      file_internal_wire_indexstate_proto_msgTypes,
 	}.Build()
 	File_internal_wire_indexstate_proto = out.File

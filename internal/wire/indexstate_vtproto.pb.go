@@ -37,6 +37,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	r.Vacant = m.Vacant
 	r.Cleared = m.Cleared
 	r.Redundant = m.Redundant
+	r.Permit = m.Permit
 	r.RecordsMoves = m.RecordsMoves
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
@@ -182,6 +183,11 @@ func (m *IndexState) CloneVT() *IndexState {
 		}
 		r.Shared = tmpContainer
 	}
+	if rhs := m.Permitted; rhs != nil {
+		tmpContainer := make([]api.ShardID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Permitted = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -280,6 +286,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 		return false
 	}
 	if this.RecordsMoves != that.RecordsMoves {
+		return false
+	}
+	if this.Permit != that.Permit {
 		return false
 	}
 	if equal, ok := interface{}(this.Cutover).(interface{ EqualVT(*api.ReshardStep) bool }); ok {
@@ -488,6 +497,15 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 	if this.RecordsMoves != that.RecordsMoves {
 		return false
 	}
+	if len(this.Permitted) != len(that.Permitted) {
+		return false
+	}
+	for i, vx := range this.Permitted {
+		vy := that.Permitted[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.ReleasedUs != that.ReleasedUs {
 		return false
 	}
@@ -644,6 +662,13 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Permit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Permit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RecordsMoves {
 		i--
@@ -892,6 +917,28 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.Permitted) > 0 {
+		var pksize2 int
+		for _, num := range m.Permitted {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Permitted {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.RecordsMoves {
 		i--
 		if m.RecordsMoves {
@@ -962,22 +1009,22 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.Receipts) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Receipts {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Receipts {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x6a
 	}
@@ -991,22 +1038,22 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x62
 	}
 	if len(m.Newest) > 0 {
-		var pksize4 int
+		var pksize6 int
 		for _, num := range m.Newest {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize6
+		j5 := i
 		for _, num := range m.Newest {
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j5++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -1082,33 +1129,13 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.ScanEnds) > 0 {
-		var pksize6 int
-		for _, num := range m.ScanEnds {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize6
-		j5 := i
-		for _, num := range m.ScanEnds {
-			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j5++
-			}
-			dAtA[j5] = uint8(num)
-			j5++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.ResolvedSequences) > 0 {
 		var pksize8 int
-		for _, num := range m.ResolvedSequences {
+		for _, num := range m.ScanEnds {
 			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize8
 		j7 := i
-		for _, num := range m.ResolvedSequences {
+		for _, num := range m.ScanEnds {
 			for num >= 1<<7 {
 				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1119,16 +1146,16 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x22
 	}
-	if len(m.ResolvedTerms) > 0 {
+	if len(m.ResolvedSequences) > 0 {
 		var pksize10 int
-		for _, num := range m.ResolvedTerms {
+		for _, num := range m.ResolvedSequences {
 			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize10
 		j9 := i
-		for _, num := range m.ResolvedTerms {
+		for _, num := range m.ResolvedSequences {
 			for num >= 1<<7 {
 				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1139,16 +1166,16 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x1a
 	}
-	if len(m.Checkpoints) > 0 {
+	if len(m.ResolvedTerms) > 0 {
 		var pksize12 int
-		for _, num := range m.Checkpoints {
+		for _, num := range m.ResolvedTerms {
 			pksize12 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize12
 		j11 := i
-		for _, num := range m.Checkpoints {
+		for _, num := range m.ResolvedTerms {
 			for num >= 1<<7 {
 				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1158,6 +1185,26 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j11++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Checkpoints) > 0 {
+		var pksize14 int
+		for _, num := range m.Checkpoints {
+			pksize14 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize14
+		j13 := i
+		for _, num := range m.Checkpoints {
+			for num >= 1<<7 {
+				dAtA[j13] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j13++
+			}
+			dAtA[j13] = uint8(num)
+			j13++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize14))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1284,6 +1331,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 	}
 	if m.RecordsMoves {
 		n += 3
+	}
+	if m.Permit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Permit))
 	}
 	if m.Cutover != nil {
 		if size, ok := interface{}(m.Cutover).(interface {
@@ -1419,6 +1469,13 @@ func (m *IndexState) SizeVT() (n int) {
 	}
 	if m.RecordsMoves {
 		n += 3
+	}
+	if len(m.Permitted) > 0 {
+		l = 0
+		for _, e := range m.Permitted {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
@@ -1881,6 +1938,25 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsMoves = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Permit", wireType)
+			}
+			m.Permit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Permit |= IndexCommand_Permitted(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 42:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cutover", wireType)
@@ -2864,6 +2940,82 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsMoves = bool(v != 0)
+		case 24:
+			if wireType == 0 {
+				var v api.ShardID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ShardID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Permitted = append(m.Permitted, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Permitted) == 0 {
+					m.Permitted = make([]api.ShardID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ShardID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ShardID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Permitted = append(m.Permitted, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Permitted", wireType)
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)

@@ -52,6 +52,8 @@ type feed struct {
 	heardWidths uint32
 	// epoch is the last that it has joined, and listedIn the one that has it among its changed feeds. Either may be nil.
 	epoch, listedIn *summaryEpoch
+	// permit is the last that it has been issued, or 0 (permits.go).
+	permit uint64
 	lease
 	gathering
 	hiddenEntries

@@ -49,6 +49,9 @@ func (l *leader) placeIntents(w *write) {
 	for _, leave := range w.leaves {
 		l.lessor.mark(w, leave.mutation, leave.feed, ended)
 	}
+	if len(w.claims) > 0 && !w.mustLog() && w.guard.Before() == nil {
+		l.confirmAhead(w)
+	}
 	l.claim(w, func(err *api.Error) {
 		refusal = err
 		ended()
@@ -71,8 +74,16 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		count++
 	}
 	var refusal *api.Error
-	left := count
+	left, permit := count, l.permitFor(w)
 	answered := func(reply *wire.Reply) {
+		if reply.Early {
+			f := l.feeder.feeds[w.claims[0].Shard]
+			if w.claimsAgain = f == nil || f.permit != permit; w.claimsAgain { // Its successor may have asked meanwhile.
+				l.claim(w, done)
+				return
+			}
+			w.grantedEarlyBy = f
+		}
 		if reply.Error == nil {
 			failpoint.Hit("claim-granted")
 			if capture := w.commit.Capture; capture != nil {
@@ -96,7 +107,7 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		w.intend(claim)
 		failpoint.Hit("claim-sending")
 		req := l.intentFor(claim, w, false)
-		req.GetIntent().Several = several
+		req.GetIntent().Several, req.GetIntent().Permit = several, permit
 		l.term.Call(claim.Shard, req, timeout, answered)
 	}
 }
@@ -139,32 +150,51 @@ func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Re
 // that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are
 // prepared.
 func (l *leader) awaitIntents(req *shard.Request) {
-	open := map[*write]*wire.Attempt{}
+	l.endPermit(req.From.Shard)
 	isTheirs := func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }
 	var branches []*branch
 	for g := range l.locks.All() {
 		if b := branchOf(g); b != nil && b.hasIntentsAt(req.From.Shard) {
 			branches = append(branches, b)
 		}
-		if w, isWrite := g.Owner.(*write); isWrite && slices.ContainsFunc(w.intended, isTheirs) {
+	}
+	open := l.attemptsWhere(func(w *write) bool { return slices.ContainsFunc(w.intended, isTheirs) })
+	listAt := l.term.Now() + listBranchesAfter
+	l.whenApplied(req, open, func() { l.replyWhenEnded(req, branches, listAt) })
+}
+
+// attemptsWhere returns the present attempts of some single writes.
+func (l *leader) attemptsWhere(such func(*write) bool) map[*write]*wire.Attempt {
+	open := map[*write]*wire.Attempt{}
+	for g := range l.locks.All() {
+		if w, isWrite := g.Owner.(*write); isWrite && such(w) {
 			open[w], w.pinned = w.commit.Attempt.CloneVT(), true
 		}
 	}
-	l.replyWhenApplied(req, open, branches, l.term.Now()+listBranchesAfter)
+	return open
 }
 
-func (l *leader) replyWhenApplied(
-	req *shard.Request, open map[*write]*wire.Attempt, branches []*branch, listAt time.Duration,
-) {
+// whenApplied calls then once some attempts have been applied, unless the request has ended.
+func (l *leader) whenApplied(req *shard.Request, open map[*write]*wire.Attempt, then func()) {
 	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool {
 		return !w.guard.Holds() || !w.commit.GetAttempt().EqualVT(attempt)
 	})
+	switch {
+	case req.Answered():
+	case len(open) == 0:
+		then()
+	default:
+		l.term.After(awaitIntentsPause, func() { l.whenApplied(req, open, then) })
+	}
+}
+
+func (l *leader) replyWhenEnded(req *shard.Request, branches []*branch, listAt time.Duration) {
 	branches = slices.DeleteFunc(branches, func(b *branch) bool { return b.ended })
 	switch {
 	case req.Answered():
-	case len(open) == 0 && len(branches) == 0:
+	case len(branches) == 0:
 		req.Reply(&wire.Reply{})
-	case len(open) == 0 && req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
+	case req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
 		// The homes of these branches may be stalled, and each may have committed there.
 		undecided := &wire.PendingValues{Through: l.state.Lsn, Copied: l.copiedAncestors()}
 		version.Strip(l.term.View().Format, undecided)
@@ -173,6 +203,6 @@ func (l *leader) replyWhenApplied(
 		}
 		req.Reply(&wire.Reply{Result: &wire.Reply_PendingValues{PendingValues: undecided}})
 	default:
-		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches, listAt) })
+		l.term.After(awaitIntentsPause, func() { l.replyWhenEnded(req, branches, listAt) })
 	}
 }

@@ -152,6 +152,8 @@ func (l *leader) Serve(req *shard.Request) {
 		l.feeder.fetch(req, op.Fetch)
 	case *wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
+	case *wire.Request_Permit:
+		l.term.Barrier(req, func() { l.issuePermit(req) })
 	case *wire.Request_ListPending:
 		l.listAttempts(req)
 	case *wire.Request_Aggregate:

@@ -19,7 +19,7 @@ import (
 func outlastsSeal(req *shard.Request) bool {
 	switch req.Op.(type) {
 	case *wire.Request_Pull, *wire.Request_Fetch, *wire.Request_Aggregate, *wire.Request_Refreshes,
-		*wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents, *wire.Request_ListPending:
+		*wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents, *wire.Request_ListPending, *wire.Request_Permit:
 		return true
 	}
 	return false

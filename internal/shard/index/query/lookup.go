@@ -105,6 +105,18 @@ func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
 			s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
 			return
 		}
+		if s.lacksGrants {
+			req.Fail(cannotDecide(s.state.ID))
+			return
+		}
+		if s.DelaysDenial != nil && s.DelaysDenial(req, func() { s.lookUp(req, p) }) {
+			return
+		}
+		if s.Granted != nil {
+			if h, found := s.Granted(p.Value); found {
+				holders = append(holders, h)
+			}
+		}
 		if len(holders) == 0 {
 			s.replyWithOwner(req, p, nil, 0)
 			return

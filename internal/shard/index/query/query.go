@@ -102,6 +102,10 @@ type Server struct {
 	env   shard.Replica
 	// MayLack, unless nil, says of which unique values an unconfirmed shard may lack a holder. Otherwise that is all.
 	MayLack func(value []byte) bool
+	// A leader that takes claims sets these too. Granted returns a holder that the state has yet to get. DelaysDenial reports whether
+	// an earlier leader's grants may be missing, and then calls again once they are not.
+	Granted      func(value []byte) (_ state.Holder, found bool)
+	DelaysDenial func(req *shard.Request, again func()) bool
 	// These are nil on a follower.
 	term     shard.Term
 	entries  Entries
@@ -121,6 +125,8 @@ type Server struct {
 	spareRows  []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
+	// lacksGrants says that it may lack a holder of any value then, since a claim may have been granted early.
+	lacksGrants bool
 }
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.

@@ -24,13 +24,15 @@ func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options 
 	if !s.Defined() || !s.Validated() || term.MajorityGivenUp() {
 		return nil
 	}
-	values := map[string]bool{}
+	values, permitted := map[string]bool{}, len(s.Permitted()) > 0
 	for _, command := range undecided {
 		var c wire.IndexCommand
 		wire.MustDecode(&c, command)
 		source, _ := s.SourceOfCommand(&c)
 		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.ShardEra) bool { return e.After >= s.Checkpoint(source) })
 		switch {
+		case c.Permit != wire.IndexCommand_UNCHANGED:
+			permitted = true
 		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.LoggedVector) == 0 && !c.RecordsMoves:
 			return nil
 		case c.Intent != nil:
@@ -42,7 +44,7 @@ func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options 
 		}
 	}
 	server := NewLeader(s, term, &storedEntries{s, term, s.Changes()}, noHotspots{}, options)
-	server.undecided = values
+	server.undecided, server.lacksGrants = values, permitted
 	return standstill{server}
 }
 

@@ -45,6 +45,7 @@ func (m *Machine) cutOver(step *api.ReshardStep) {
 	m.Table.Ranges, m.Table.Version = topology.CutOver(m.Table.Ranges, step), max(m.Table.Version, step.Cutover)
 	for _, parent := range step.Parents {
 		delete(m.sources, parent.Shard)
+		m.unpermit(parent.Shard)
 	}
 	m.listSources(at)
 }

@@ -89,6 +89,10 @@ func (m *Machine) Apply(command []byte) any {
 		return m.applyFeed(source, c.Feed)
 	case c.Intent != nil:
 		return m.applyClaim(source, c.Intent, c.Vacant)
+	case c.Permit != wire.IndexCommand_UNCHANGED:
+		if m.unpermit(c.SourceShard); c.Permit == wire.IndexCommand_BEGINS {
+			m.saved.Permitted = append(m.saved.Permitted, c.SourceShard)
+		}
 	case c.Chunk != nil:
 		m.applyChunk(source, c.Chunk)
 	case c.Define != nil:

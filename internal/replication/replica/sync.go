@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
 // maxSpareWaiters is more than a lane has submissions in flight, unless its disk stalls.
@@ -14,8 +16,9 @@ type syncWaiters struct {
 	entries     []fastEntry
 	calls       []func()
 	submittedAt time.Duration
-	// done runs on the log's syncer.
-	done func()
+	// done runs on the log's syncer, and sets durable.
+	done    func()
+	durable atomic.Bool
 }
 
 func (s *Set) newSyncWaiters() *syncWaiters {
@@ -25,8 +28,11 @@ func (s *Set) newSyncWaiters() *syncWaiters {
 		return w
 	}
 	w := &syncWaiters{}
-	resume := func() { s.resume(w) }
-	w.done = func() { s.Lane.Post(resume) }
+	resume := s.resumeSynced
+	w.done = func() {
+		w.durable.Store(true)
+		s.Lane.Post(resume)
+	}
 	return w
 }
 
@@ -38,10 +44,18 @@ func (s *Set) submit() {
 	switch w := s.unsynced; {
 	case len(w.entries) > 0 || len(w.calls) > 0:
 		s.unsynced = s.newSyncWaiters()
-		w.submittedAt = s.Lane.Now()
+		w.submittedAt, s.submitted = s.Lane.Now(), append(s.submitted, w)
 		s.Logs.Submit(w.done)
 	case s.Logs.Pending():
 		s.Logs.Submit(nil)
+	}
+}
+
+// resumeSynced is also called at the end of each turn. A busy lane's turn takes about as long as a sync, so most syncs
+// end during one. Their acknowledgements and answers then leave with it, and not a whole cycle later.
+func (s *Set) resumeSynced() {
+	for len(s.submitted) > 0 && s.submitted[0].durable.Load() {
+		s.resume(fifo.Pop(&s.submitted))
 	}
 }
 
@@ -57,6 +71,7 @@ func (s *Set) resume(w *syncWaiters) {
 		f()
 	}
 	clear(w.entries)
+	w.durable.Store(false)
 	w.entries, w.calls = w.entries[:0], nil
 	if len(s.spareWaiters) < maxSpareWaiters {
 		s.spareWaiters = append(s.spareWaiters, w)

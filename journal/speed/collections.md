@@ -37,3 +37,8 @@ One node of six CPUs, at 40,000 a second, was made to collect every 2 s, with tw
 We kept the longer cycles. The priority adds nothing to them, needs a privilege, and would take CPU from other programs.
 
 **Not tried.** Huge pages for the runtime's own records of spans, which only a hack could find. Reusing the buffers of received frames, which are a sixth of the garbage: too much points into them.
+
+## The end of a turn
+
+A busy lane's turn takes about as long as a sync, so most syncs end during one. Their acknowledgements used to wait for the next turn, and left at its end. A turn now takes them in before it sends.
+That should save a commit up to one cycle of the loop, which is 0.5 to 1 ms at a heavy load.

@@ -1,10 +1,10 @@
-# A sign-up in one commit's time: modelled, and not built
+# A sign-up in one commit's time
 
 **The problem.** A sign-up takes two commits in a row, the claim's and the record's. An unsafe trial, which granted claims from the index leader's memory, took the sign-ups' usual p99
 from 14 ms to 9.2 at a heavy load. At a light load it added nothing to [early refusals](early-refusals.md): 5.0 against 4.7.
 
 **Side by side, as in CockroachDB's parallel commits.** The base shard logs the record as *staged* while the index shard logs the claim. The caller is answered once both are logged,
-and the decision is logged afterwards. `model/parallel_commit.pml` has this. It needs four rules that we expected: a new base leader claims again instead of aborting, its watermark stays below a
+and the decision is logged afterwards. We modelled this (`git show 576f4f17:model/parallel_commit.pml`). It needs four rules that we expected: a new base leader claims again instead of aborting, its watermark stays below a
 staged attempt, reads wait for one, and no record commits on a claim that is only in memory.
 
 **What the model found.** The plain form makes the index shard's log the only record of which write was acknowledged. Today an index is derived data, and losing it loses no record.
@@ -22,7 +22,12 @@ It leaves out transactions, splits and other indexes.
 | At the staging | The change log, the change feed and backups' cuts must stop at an undecided write. So a unique index that is down would stop the table's other indexes. |
 | At both: a version first, and the change later | A token would pass at an index that lacks the write. Only writes that touch no other index could go this way. |
 
-The third is the one to build. It is a transaction's prepared branch with the claim for its home, and so would hold up definitions and splits as those do. It costs one more command for each sign-up.
+The third was the one to build: a transaction's prepared branch with the claim for its home. When we came to it, three things spoke against it.
+
+- **The model's lost index comes back, and a real one is rebuilt.** A staged write then has nobody to ask. To abort it may lose an acknowledged write, and to commit it may give a value two owners.
+  Only a search of the whole table can tell, and the rebuild that would make one waits for the staged write.
+- **The losers make the p99.** They are 9% of the sign-ups, and would wait for the winner's decision, which is still its second commit.
+- It costs one more command and one more call for each sign-up, and a login soon after one waits for that command.
 
 **Other ways,** which we only thought through:
 
@@ -31,3 +36,32 @@ The third is the one to build. It is a transaction's prepared branch with the cl
 | Claims from memory, which a new index leader recovers from every source | It then refuses every new value, and every login that finds nobody, while one source lacks a majority. That is harmless only where all shards have the same three nodes. |
 | Grant once a majority has received the claim, before their syncs | It saves a sync and no round trip. A reboot of two replicas is covered already, but a process that dies keeps its vote, and would forget what it had not written. |
 | Commit at once, hidden, and undo it if the claim is refused | Feeds and backups would show a record that was refused. |
+
+## What we built: early grants under permits
+
+It is the first of those other ways, with its cost confined. The record commits as any other does, so versions, tokens, feeds, backups and splits see nothing new, and the index stays derived data.
+The claim is still logged, but with the next group, so it no longer takes syncs of its own. `index/unique/permits.go` has the rules, and `model/permits.pml` breaks without any of six.
+
+- The index's log says which sources are *permitted*, and a new leader waits only for those.
+- Only a source on the index shard's own nodes is, so it has a majority whenever the index has. **In a larger cluster most sign-ups therefore still take two commits.**
+  To permit every source is one condition in `suits`. Three machines that fail within 1.5 s could then stop the new values of an index shard that has its majority, so we did not.
+- A source that is silent for 1.5 s loses its permit, and a shard with under 16 claims in 10 s has none.
+- **The price.** After an election, claims and the logins that find nobody wait for a round of calls. A source that stalls for a reason of its own within 1.5 s of that election holds them up until it is back.
+  And a busy shard that comes to a [standstill](../../docs/restarts.md) cannot deny a login.
+
+**Two wrong starts.** A source first refused the grants of leaders with a lower term than the last that had asked it. But a restored shard uses its terms again. With a leader's id in place of its term,
+a late question from a replaced leader made it the trusted one again. A random number that counts only once it is logged has neither fault.
+
+A duplicate's barrier now begins with its claim instead of after its refusal, which takes two of its eleven hops away. Every claim pays for that round.
+
+**The gain** (f4eca8c5, by its switches; `trials/tails.sh` there). 32 cores, 400,000 records, one run each. **All are void:** the host withheld 3% of the CPU at 12,000 a second, and 26 to 28% at 100,000.
+So compare a sign-up with a create of the same run. Times are the median and the p99, in ms, and duplicates are counted apart.
+
+| | Create | Sign-up | Change of email | Duplicate |
+|---|--:|--:|--:|--:|
+| 12,000 a second, without permits | 1.7; 3.7 | 3.0; 6.0 | 3.1; 5.8 | 3.2; 6.0 |
+| With | 2.1; 5.0 | 2.2; 5.0 | 2.4; 5.4 | 2.4; 5.8 |
+| 100,000, without | 23; 100 | 48; 163 | 49; 166 | 40; 163 |
+| With | 23; 87 | 27; 109 | 30; 117 | 26; 121 |
+
+Both arms have the earlier barrier. The second row also has [the end of a turn](collections.md#the-end-of-a-turn), and a slower host: its bare round trip had a p99 of 1.5 ms against 1.3.

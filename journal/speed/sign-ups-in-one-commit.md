@@ -47,7 +47,7 @@ The claim is still logged, but with the next group, so it no longer takes syncs 
   To permit every source is one condition in `suits`. Three machines that fail within 1.5 s could then stop the new values of an index shard that has its majority, so we did not.
 - A source that is silent for 1.5 s loses its permit, and a shard with under 16 claims in 10 s has none.
 - **The price.** After an election, claims and the logins that find nobody wait for a round of calls. A source that stalls for a reason of its own within 1.5 s of that election holds them up until it is back.
-  And a busy shard that comes to a [standstill](../../docs/restarts.md) cannot deny a login.
+  And a busy shard that comes to a [standstill](../../docs/design.md#at-a-standstill) cannot deny a login.
 
 **Two wrong starts.** A source first refused the grants of leaders with a lower term than the last that had asked it. But a restored shard uses its terms again. With a leader's id in place of its term,
 a late question from a replaced leader made it the trusted one again. A random number that counts only once it is logged has neither fault.

@@ -22,7 +22,9 @@ import (
 const undecidedLook = 250 * time.Millisecond
 
 // TakesWrites implements expiry.Shard.
-func (l *leader) TakesWrites() bool { return !l.closed() && !l.table.Restoring && l.table.Standby == nil }
+func (l *leader) TakesWrites() bool {
+	return !l.closed() && !l.table.Restoring && l.table.Standby == nil
+}
 
 // DeleteExpired makes a request that the host does not know of.
 // It has no deadline, and ends with the term if not before, or once it is seen to wait for a shard that is down.

@@ -220,6 +220,7 @@ type AlterRequest struct {
 	//	*AlterRequest_LimitApiKey
 	//	*AlterRequest_SuspendApiKeys
 	//	*AlterRequest_EnableApiKey
+	//	*AlterRequest_SetSetting
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
 	// Random, and the same for every try of one change, so that a late try
 	// cannot undo a later change. The node draws one if it is 0.
@@ -469,6 +470,15 @@ func (x *AlterRequest) GetEnableApiKey() string {
 	return ""
 }
 
+func (x *AlterRequest) GetSetSetting() *Setting {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SetSetting); ok {
+			return x.SetSetting
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -622,6 +632,11 @@ type AlterRequest_EnableApiKey struct {
 	EnableApiKey string `protobuf:"bytes,15,opt,name=enable_api_key,json=enableApiKey,proto3,oneof"`
 }
 
+type AlterRequest_SetSetting struct {
+	// Takes effect at once. Without a value, the nodes' flag counts again.
+	SetSetting *Setting `protobuf:"bytes,312,opt,name=set_setting,json=setSetting,proto3,oneof"`
+}
+
 func (*AlterRequest_CreateTable) isAlterRequest_Change() {}
 
 func (*AlterRequest_DropTable) isAlterRequest_Change() {}
@@ -663,6 +678,8 @@ func (*AlterRequest_LimitApiKey) isAlterRequest_Change() {}
 func (*AlterRequest_SuspendApiKeys) isAlterRequest_Change() {}
 
 func (*AlterRequest_EnableApiKey) isAlterRequest_Change() {}
+
+func (*AlterRequest_SetSetting) isAlterRequest_Change() {}
 
 type CreateTable struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2476,6 +2493,8 @@ type StatusReply struct {
 	Notes []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
 	// What users feel, or soon may, although nothing is down: calls that are slow or refused, and work that stands still.
 	Warnings []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The values that are in force, from the catalog or else from its leader's flags.
+	Settings []*Setting `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty"`
 	// The data format that the cluster is at.
 	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// The backups, and then the consumers of change feeds. Each lag is as of now.
@@ -2568,6 +2587,13 @@ func (x *StatusReply) GetNotes() []string {
 func (x *StatusReply) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *StatusReply) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -3299,8 +3325,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xf3\n" +
-	"\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xaf\v\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3329,7 +3354,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12@\n" +
 	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12*\n" +
 	"\x10suspend_api_keys\x18\x0e \x01(\bH\x00R\x0esuspendApiKeys\x12&\n" +
-	"\x0eenable_api_key\x18\x0f \x01(\tH\x00R\fenableApiKey\x12\x1d\n" +
+	"\x0eenable_api_key\x18\x0f \x01(\tH\x00R\fenableApiKey\x12:\n" +
+	"\vset_setting\x18\xb8\x02 \x01(\v2\x16.ledgerline.v1.SettingH\x00R\n" +
+	"setSetting\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12\x1d\n" +
@@ -3497,7 +3524,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\xa7\x03\n" +
+	"\rStatusRequest\"\xdb\x03\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -3507,7 +3534,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x1a\n" +
-	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12\x16\n" +
+	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x122\n" +
+	"\bsettings\x18\x11 \x03(\v2\x16.ledgerline.v1.SettingR\bsettings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
 	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
@@ -3643,29 +3671,30 @@ var file_api_admin_proto_goTypes = []any{
 	(*Risk)(nil),                 // 36: ledgerline.v1.Risk
 	(*GiveUpReply)(nil),          // 37: ledgerline.v1.GiveUpReply
 	(*APIKey)(nil),               // 38: ledgerline.v1.APIKey
-	(*FieldType)(nil),            // 39: ledgerline.v1.FieldType
-	(*Label)(nil),                // 40: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 41: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 42: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 43: ledgerline.v1.IndexDefinition
-	(*Unindexable)(nil),          // 44: ledgerline.v1.Unindexable
-	(*Index)(nil),                // 45: ledgerline.v1.Index
-	(*Spread)(nil),               // 46: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 47: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 48: ledgerline.v1.Progress
-	(*Node)(nil),                 // 49: ledgerline.v1.Node
-	(*Disk)(nil),                 // 50: ledgerline.v1.Disk
-	(*Shard)(nil),                // 51: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 52: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 53: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 54: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 55: ledgerline.v1.TopRequest
-	(*LoadBackupRequest)(nil),    // 56: ledgerline.v1.LoadBackupRequest
-	(*Delta)(nil),                // 57: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 58: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 59: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 60: ledgerline.v1.TopReply
-	(*LoadBackupReply)(nil),      // 61: ledgerline.v1.LoadBackupReply
+	(*Setting)(nil),              // 39: ledgerline.v1.Setting
+	(*FieldType)(nil),            // 40: ledgerline.v1.FieldType
+	(*Label)(nil),                // 41: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 42: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 43: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 44: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 45: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 46: ledgerline.v1.Index
+	(*Spread)(nil),               // 47: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 48: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 49: ledgerline.v1.Progress
+	(*Node)(nil),                 // 50: ledgerline.v1.Node
+	(*Disk)(nil),                 // 51: ledgerline.v1.Disk
+	(*Shard)(nil),                // 52: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 53: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 54: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 55: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 56: ledgerline.v1.TopRequest
+	(*LoadBackupRequest)(nil),    // 57: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 58: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 59: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 60: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 61: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 62: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -3682,74 +3711,76 @@ var file_api_admin_proto_depIdxs = []int32{
 	7,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
 	38, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	2,  // 13: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	39, // 14: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	40, // 15: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
-	11, // 16: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	41, // 17: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	42, // 18: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	40, // 19: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	41, // 20: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	41, // 21: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	13, // 22: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	43, // 23: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	44, // 24: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
-	13, // 25: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	45, // 26: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	46, // 27: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	47, // 28: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	19, // 29: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	47, // 30: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 31: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	26, // 32: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	29, // 33: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	34, // 34: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	16, // 35: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	48, // 36: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	49, // 37: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	50, // 38: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	32, // 39: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	31, // 40: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	30, // 41: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	33, // 42: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	33, // 43: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	51, // 44: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	52, // 45: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	36, // 46: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 47: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 48: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	13, // 49: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	11, // 50: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
-	48, // 51: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	17, // 52: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	53, // 53: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	27, // 54: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	35, // 55: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	54, // 56: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	20, // 57: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	21, // 58: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	24, // 59: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	55, // 60: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	56, // 61: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
-	57, // 62: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	15, // 63: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	16, // 64: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	12, // 65: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	48, // 66: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	18, // 67: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	58, // 68: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	28, // 69: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	37, // 70: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	59, // 71: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	23, // 72: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	22, // 73: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	25, // 74: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	60, // 75: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	61, // 76: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
-	62, // [62:77] is the sub-list for method output_type
-	47, // [47:62] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	39, // 14: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
+	40, // 15: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	41, // 16: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	11, // 17: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	42, // 18: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	43, // 19: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	41, // 20: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	42, // 21: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	42, // 22: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	13, // 23: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	44, // 24: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	45, // 25: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	13, // 26: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	46, // 27: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	47, // 28: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	48, // 29: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	19, // 30: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	48, // 31: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 32: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	26, // 33: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	29, // 34: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	34, // 35: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	16, // 36: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	39, // 37: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
+	49, // 38: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	50, // 39: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	51, // 40: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	32, // 41: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	31, // 42: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	30, // 43: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	33, // 44: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	33, // 45: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	52, // 46: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	53, // 47: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	36, // 48: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 49: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 50: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	13, // 51: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	11, // 52: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	49, // 53: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	17, // 54: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	54, // 55: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	27, // 56: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	35, // 57: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	55, // 58: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	20, // 59: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	21, // 60: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	24, // 61: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	56, // 62: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	57, // 63: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	58, // 64: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	15, // 65: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	16, // 66: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	12, // 67: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	49, // 68: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	18, // 69: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	59, // 70: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	28, // 71: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	37, // 72: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	60, // 73: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	23, // 74: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	22, // 75: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	25, // 76: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	61, // 77: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	62, // 78: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	64, // [64:79] is the sub-list for method output_type
+	49, // [49:64] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3787,6 +3818,7 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_LimitApiKey)(nil),
 		(*AlterRequest_SuspendApiKeys)(nil),
 		(*AlterRequest_EnableApiKey)(nil),
+		(*AlterRequest_SetSetting)(nil),
 	}
 	file_api_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[15].OneofWrappers = []any{}

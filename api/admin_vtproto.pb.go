@@ -274,6 +274,15 @@ func (m *AlterRequest_EnableApiKey) CloneVT() isAlterRequest_Change {
 	return r
 }
 
+func (m *AlterRequest_SetSetting) CloneVT() isAlterRequest_Change {
+	if m == nil {
+		return (*AlterRequest_SetSetting)(nil)
+	}
+	r := new(AlterRequest_SetSetting)
+	r.SetSetting = m.SetSetting.CloneVT()
+	return r
+}
+
 func (m *CreateTable) CloneVT() *CreateTable {
 	if m == nil {
 		return (*CreateTable)(nil)
@@ -922,6 +931,13 @@ func (m *StatusReply) CloneVT() *StatusReply {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Warnings = tmpContainer
+	}
+	if rhs := m.Settings; rhs != nil {
+		tmpContainer := make([]*Setting, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Settings = tmpContainer
 	}
 	if rhs := m.Progress; rhs != nil {
 		tmpContainer := make([]*Progress, len(rhs))
@@ -1739,6 +1755,31 @@ func (this *AlterRequest_AcceptTimeMs) EqualVT(thatIface isAlterRequest_Change) 
 	}
 	if this.AcceptTimeMs != that.AcceptTimeMs {
 		return false
+	}
+	return true
+}
+
+func (this *AlterRequest_SetSetting) EqualVT(thatIface isAlterRequest_Change) bool {
+	that, ok := thatIface.(*AlterRequest_SetSetting)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetSetting, that.SetSetting; p != q {
+		if p == nil {
+			p = &Setting{}
+		}
+		if q == nil {
+			q = &Setting{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2695,6 +2736,23 @@ func (this *StatusReply) EqualVT(that *StatusReply) bool {
 		vy := that.Warnings[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Settings) != len(that.Settings) {
+		return false
+	}
+	for i, vx := range this.Settings {
+		vy := that.Settings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Setting{}
+			}
+			if q == nil {
+				q = &Setting{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if this.Format != that.Format {
@@ -3669,6 +3727,27 @@ func (m *AlterRequest_AcceptTimeMs) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
+func (m *AlterRequest_SetSetting) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AlterRequest_SetSetting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetSetting != nil {
+		size, err := m.SetSetting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xc2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *CreateTable) MarshalVT() (dAtA []byte, err error) {
@@ -5364,6 +5443,20 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Settings) > 0 {
+		for iNdEx := len(m.Settings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Settings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.Warnings) > 0 {
 		for iNdEx := len(m.Warnings) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Warnings[iNdEx])
@@ -6464,6 +6557,18 @@ func (m *AlterRequest_AcceptTimeMs) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptTimeMs))
 	return n
 }
+func (m *AlterRequest_SetSetting) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetSetting != nil {
+		l = m.SetSetting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *CreateTable) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7162,6 +7267,12 @@ func (m *StatusReply) SizeVT() (n int) {
 	if len(m.Warnings) > 0 {
 		for _, s := range m.Warnings {
 			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Settings) > 0 {
+		for _, e := range m.Settings {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -8605,6 +8716,47 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipSample = bool(v != 0)
+		case 312:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetSetting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*AlterRequest_SetSetting); ok {
+				if err := oneof.SetSetting.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Setting{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &AlterRequest_SetSetting{SetSetting: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13153,6 +13305,40 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Warnings = append(m.Warnings, stringValue)
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Settings = append(m.Settings, &Setting{})
+			if err := m.Settings[len(m.Settings)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {

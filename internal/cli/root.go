@@ -72,7 +72,7 @@ func rootCommand() *cobra.Command {
 		giveUpCommand(),
 		partialTransactionsCommand(),
 		apiKeyCommand(),
-		auditLogCommand(),
+		auditLogCommand(), settingsCommand(),
 	)
 	addGroup(root, "Read and write records:",
 		getCommand(),

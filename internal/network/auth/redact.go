@@ -17,7 +17,7 @@ import (
 func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 	shown := &api.Delta{
 		Cluster: delta.Cluster, Since: delta.Since, Version: delta.Version, Format: delta.Format, OnlyTables: r.onlyTables(),
-		Nodes: delta.Nodes, RemovedNodes: delta.RemovedNodes, TrailsSinceMs: delta.TrailsSinceMs,
+		Nodes: delta.Nodes, RemovedNodes: delta.RemovedNodes, TrailsSinceMs: delta.TrailsSinceMs, Settings: delta.Settings,
 		RemovedTables: delta.RemovedTables, RemovedShards: delta.RemovedShards, // bare numbers
 	}
 	hidden := map[api.TableID]bool{}

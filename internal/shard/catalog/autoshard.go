@@ -30,11 +30,10 @@ type watched struct {
 
 // autoshard begins at most one change at a time, so that the next is judged with this one's shards counted.
 func (l *leader) autoshard(e *edit) {
-	options := l.machine.options
-	if options.NoAutoReshard || !l.hasFormat4() || l.term.Now() < l.watches.due {
+	if l.noAutoReshard() || !l.hasFormat4() || l.term.Now() < l.watches.due {
 		return
 	}
-	l.watches.due = l.term.Now() + options.Sizing.LookInterval()
+	l.watches.due = l.term.Now() + l.sizingLimits().LookInterval()
 	lanes, well := l.lanesIfWell()
 	if !well {
 		return
@@ -51,7 +50,7 @@ func (l *leader) autoshard(e *edit) {
 				continue
 			}
 			if subject, known := l.subject(t, x, lanes[kindOf(x)]); known {
-				if advice, due := watch.Look(options.Sizing, subject); due {
+				if advice, due := watch.Look(l.sizingLimits(), subject); due {
 					l.follow(e, t, x, advice)
 					delete(l.watches.all, key)
 				}

@@ -18,6 +18,7 @@ type edit struct {
 	last    *wire.LastIds
 
 	trailsSinceMs int64
+	settings      []*api.Setting
 
 	// A nil object has been removed.
 	nodes   map[api.NodeID]*api.Node
@@ -31,7 +32,7 @@ type edit struct {
 
 func newEdit(from *topology.View, last *wire.LastIds) *edit {
 	return &edit{
-		from: from, version: from.Version + 1, format: from.Format, last: last, trailsSinceMs: from.TrailsSinceMs,
+		from: from, version: from.Version + 1, format: from.Format, last: last, trailsSinceMs: from.TrailsSinceMs, settings: from.Settings,
 		nodes: map[api.NodeID]*api.Node{}, tables: map[api.TableID]*api.Table{}, shards: map[api.ShardID]*api.Shard{},
 		apiKeys: map[uint32]*api.APIKey{},
 	}
@@ -73,7 +74,8 @@ func copyOnce[ID ~uint32, T object[ID, T]](copies map[ID]T, original T, id ID) T
 }
 
 func (e *edit) empty() bool {
-	return len(e.nodes)+len(e.tables)+len(e.shards)+len(e.apiKeys) == 0 && e.format == e.from.Format
+	return len(e.nodes)+len(e.tables)+len(e.shards)+len(e.apiKeys) == 0 && e.format == e.from.Format &&
+		slices.Equal(e.settings, e.from.Settings)
 }
 
 // delta returns the objects' changes, or nil if there are none.
@@ -82,6 +84,7 @@ func (e *edit) delta() *api.Delta {
 		return nil
 	}
 	d := &api.Delta{Cluster: e.from.Cluster, Since: e.from.Version, Version: e.version, Format: e.format, TrailsSinceMs: e.trailsSinceMs}
+	d.Settings = e.settings
 	d.Nodes, d.RemovedNodes = list(e.nodes)
 	d.Tables, d.RemovedTables = list(e.tables)
 	d.Shards, d.RemovedShards = list(e.shards)

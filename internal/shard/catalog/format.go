@@ -44,7 +44,7 @@ func (l *leader) raiseFormat(e *edit) {
 		case !current(n):
 		case l.roll.heard.up(n.Id):
 			format = min(format, n.NewestFormat)
-		case n.State != api.Node_DRAINING, l.ahead.CountOn(n.Id) > 0, l.roll.silence(n.Id) < l.machine.options.AwayAfter:
+		case n.State != api.Node_DRAINING, l.ahead.CountOn(n.Id) > 0, l.roll.silence(n.Id) < l.awayAfter():
 			return
 		}
 	}

@@ -49,6 +49,7 @@ func (l *leader) status(r *shard.Request) {
 			status := found.census(l.machine.view).status(l.machine.view, true)
 			status.Progress = changefeed.AsOf(l.machine.view, l.machine.progress, l.term.ClusterTime())
 			status.Warnings = l.warnings.all(l.machine.view, l.roll.heard)
+			status.Settings = l.settingsInForce()
 			l.roll.time.addToStatus(status)
 			answer(r, &wire.CatalogReply{Status: status})
 		})

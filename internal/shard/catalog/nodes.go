@@ -198,7 +198,7 @@ func (l *leader) tendNodes(e *edit) {
 	l.noteDrained(e)
 	for _, n := range l.ahead.Nodes() {
 		switch {
-		case n.State == api.Node_ACTIVE && l.roll.silence(n.Id) >= l.machine.options.AwayAfter:
+		case n.State == api.Node_ACTIVE && l.roll.silence(n.Id) >= l.awayAfter():
 			e.node(n.Id).State = api.Node_AWAY
 			l.term.Log().Warn("node is away; rebuilding its replicas elsewhere", "name", n.Name)
 		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):

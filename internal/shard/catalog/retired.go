@@ -26,7 +26,7 @@ func isRetired(view *topology.View, n *api.Node) bool {
 // isLongGone is false of a zone that is out as a whole, since all its machines are likely to return.
 func (l *leader) isLongGone(n *api.Node) bool {
 	if n.State != api.Node_AWAY || version.Lacks(l.ahead.Format, version.Format6) ||
-		l.roll.silence(n.Id) < retireAfterAways*max(l.machine.options.AwayAfter, DefaultAwayAfter) {
+		l.roll.silence(n.Id) < retireAfterAways*max(l.awayAfter(), DefaultAwayAfter) {
 		return false
 	}
 	// The zone must have been back for a while, or its first machine to return would have the others retired.
@@ -34,7 +34,7 @@ func (l *leader) isLongGone(n *api.Node) bool {
 		return other.Zone == n.Zone && other.State == api.Node_ACTIVE && l.roll.heard.up(other.Id)
 	}
 	return slices.ContainsFunc(l.ahead.Nodes(), beside) &&
-		l.timers.elapsed("gone beside its zone", api.ReplicaID(n.Id)) >= l.machine.options.AwayAfter
+		l.timers.elapsed("gone beside its zone", api.ReplicaID(n.Id)) >= l.awayAfter()
 }
 
 // mayRetire leaves a store in use if its return would give the shards a replica or a zone that they lack.

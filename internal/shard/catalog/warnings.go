@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/setting"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -140,8 +141,8 @@ func (w *warnings) all(view *topology.View, heard census) (all []string) {
 func (c census) differingSettings(view *topology.View) (all []string) {
 	holders := map[string]map[string][]string{}
 	for _, n := range view.Nodes() {
-		for setting := range strings.FieldsSeq(c[n.Id].Settings) {
-			name, value, _ := strings.Cut(setting, "=")
+		for flag := range strings.FieldsSeq(c[n.Id].Settings) {
+			name, value, _ := strings.Cut(flag, "=")
 			if holders[name] == nil {
 				holders[name] = map[string][]string{}
 			}
@@ -153,7 +154,7 @@ func (c census) differingSettings(view *topology.View) (all []string) {
 		for _, value := range slices.Sorted(maps.Keys(holders[name])) {
 			parts = append(parts, value+" on "+listOf("node", holders[name][value]))
 		}
-		if len(parts) > 1 {
+		if len(parts) > 1 && setting.Find(view.Settings, name) == nil {
 			all = append(all, fmt.Sprintf("Every node should have the same --%s, but it is %s.", name, strings.Join(parts, ", and ")))
 		}
 	}

@@ -2203,7 +2203,9 @@ type AuditRequest struct {
 	// How many of the newest entries: 100 by default, and 1,000 at most.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Unless empty, only entries whose time sorts before this text.
-	Before        string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Before string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	// Scans and readings of feeds instead of changes.
+	Exports       bool `protobuf:"varint,4,opt,name=exports,proto3" json:"exports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2259,13 @@ func (x *AuditRequest) GetBefore() string {
 		return x.Before
 	}
 	return ""
+}
+
+func (x *AuditRequest) GetExports() bool {
+	if x != nil {
+		return x.Exports
+	}
+	return false
 }
 
 type AuditReply struct {
@@ -3477,11 +3486,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vRevokeReply\x12\x1d\n" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12\x1c\n" +
-	"\tunreached\x18\x02 \x03(\tR\tunreached\"X\n" +
+	"\tunreached\x18\x02 \x03(\tR\tunreached\"r\n" +
 	"\fAuditRequest\x12\x1a\n" +
 	"\brefusals\x18\x01 \x01(\bR\brefusals\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\tR\x06before\"_\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\x12\x18\n" +
+	"\aexports\x18\x04 \x01(\bR\aexports\"_\n" +
 	"\n" +
 	"AuditReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.v1.AuditEntryR\aentries\x12\x1c\n" +

@@ -798,6 +798,7 @@ func (m *AuditRequest) CloneVT() *AuditRequest {
 	r.Refusals = m.Refusals
 	r.Limit = m.Limit
 	r.Before = m.Before
+	r.Exports = m.Exports
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2494,6 +2495,9 @@ func (this *AuditRequest) EqualVT(that *AuditRequest) bool {
 		return false
 	}
 	if this.Before != that.Before {
+		return false
+	}
+	if this.Exports != that.Exports {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5100,6 +5104,16 @@ func (m *AuditRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Exports {
+		i--
+		if m.Exports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Before) > 0 {
 		i -= len(m.Before)
 		copy(dAtA[i:], m.Before)
@@ -7035,6 +7049,9 @@ func (m *AuditRequest) SizeVT() (n int) {
 	l = len(m.Before)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Exports {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12333,6 +12350,26 @@ func (m *AuditRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Before = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Exports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -187,6 +187,8 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Table = m.Table
 	r.Right = m.Right
+	r.NoScans = m.NoScans
+	r.NoFeeds = m.NoFeeds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1218,6 +1220,12 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.Right != that.Right {
+		return false
+	}
+	if this.NoScans != that.NoScans {
+		return false
+	}
+	if this.NoFeeds != that.NoFeeds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2907,6 +2915,26 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoFeeds {
+		i--
+		if m.NoFeeds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.NoScans {
+		i--
+		if m.NoScans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Right != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Right))
@@ -5285,6 +5313,12 @@ func (m *Grant) SizeVT() (n int) {
 	if m.Right != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Right))
 	}
+	if m.NoScans {
+		n += 2
+	}
+	if m.NoFeeds {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7339,6 +7373,46 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoScans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoScans = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoFeeds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoFeeds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

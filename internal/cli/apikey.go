@@ -27,6 +27,8 @@ func createAPIKeyCommand() *cobra.Command {
 learns nothing of the tables that it has no right on. The table * stands for
 every table and for the cluster itself: *:read also shows status and the console,
 and *:admin manages nodes and API keys. *:metrics scrapes /metrics, and nothing else.
+*:status shows status and the console, but no record. Add :no-scans or :no-feeds to a
+read or write grant, so that a stolen key cannot copy the table.
 
 The cluster keeps only a hash, so the secret is shown this once. Nodes ask for
 keys only if they run with --certs.`,

@@ -18,7 +18,8 @@ func auditLogCommand() *cobra.Command {
 		Short: "Show who changed what, or who was refused",
 		Long: `Shows the latest changes to tables, indexes, API keys, certificates and nodes, with
 the key or certificate that made each. It needs *:admin, and works while the catalog
-is down. Each node keeps the entries for the calls that it took, in audit/ in its directory.
+is down. Each node keeps the entries for the calls that it took in audit/ in its directory,
+and gives copies to three others.
 
 A change whose outcome is "requested" is under way, or its node stopped meanwhile.`,
 		Example: "  ledgerline audit\n  ledgerline audit --refusals --limit 20",
@@ -26,6 +27,8 @@ A change whose outcome is "requested" is under way, or its node stopped meanwhil
 	}
 	var req api.AuditRequest
 	cmd.Flags().BoolVar(&req.Refusals, "refusals", false, "show failed authentication, and calls that lacked a right")
+	cmd.Flags().BoolVar(&req.Exports, "exports", false, "show who has scanned or exported a table, or read its changes")
+	cmd.MarkFlagsMutuallyExclusive("refusals", "exports")
 	cmd.Flags().Uint32Var(&req.Limit, "limit", 100, "how many entries, up to 1000")
 	cmd.Flags().StringVar(&req.Before, "before", "", "only entries before this time in UTC, written as in the output, or its beginning: 2030-01-31T12")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
@@ -34,7 +37,7 @@ A change whose outcome is "requested" is under way, or its node stopped meanwhil
 			return err
 		}
 		if len(reply.Unreached) > 0 {
-			fmt.Fprintf(r.notes, "The entries of %s are missing: no answer.\n", list(reply.Unreached))
+			fmt.Fprintf(r.notes, "There is no answer from %s, so entries that no other node has a copy of are missing.\n", list(reply.Unreached))
 		}
 		return r.show(reply, func() {
 			rows := [][]any{{"TIME", "NODE", "CALLER", "FROM", "ACTION", "OUTCOME"}}

@@ -172,7 +172,7 @@ func originOf(ctx context.Context) origin {
 	return from
 }
 
-// Audit asks every node, since each has only the entries of the calls that it took.
+// Audit asks every node, since each has only its own entries, and copies of a few others'.
 func (a admin) Audit(ctx context.Context, req *api.AuditRequest) (*api.AuditReply, error) {
 	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
 	if err != nil {

@@ -43,7 +43,7 @@ func (s *Server) newHTTPServer() *http.Server {
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.ready()) })
 	mux.HandleFunc("GET /readyz/stop", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.mayStop()) })
 	mux.HandleFunc("GET /readyz/rollout", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.mayRollOn()) })
-	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
+	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_STATUS, func(w http.ResponseWriter, r *http.Request) {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
 	// The API's methods check for themselves which table they are asked about.
@@ -51,7 +51,7 @@ func (s *Server) newHTTPServer() *http.Server {
 	for pattern, handler := range httpapi.Routes(backend, s.turns) {
 		guarded := s.guard(api.Grant_NONE, handler)
 		if pattern == "/v1/status" {
-			guarded = s.orWhileWaiting(api.Grant_READ, guarded, s.sayWhatIsAwaited)
+			guarded = s.orWhileWaiting(api.Grant_STATUS, guarded, s.sayWhatIsAwaited)
 		}
 		mux.Handle(pattern, guarded)
 	}
@@ -62,7 +62,7 @@ func (s *Server) newHTTPServer() *http.Server {
 	pages := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().Pages.ServeHTTP(w, r) }
 	nodeMetrics := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().NodeMetrics.ServeHTTP(w, r) }
 	mux.Handle("/metrics", s.orWhileWaiting(api.Grant_METRICS, s.guard(api.Grant_METRICS, report(pages)), nodeMetrics))
-	console := s.orWhileWaiting(api.Grant_READ, s.guard(api.Grant_READ, pages), consolepage.Handler().ServeHTTP)
+	console := s.orWhileWaiting(api.Grant_STATUS, s.guard(api.Grant_STATUS, pages), consolepage.Handler().ServeHTTP)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if dynamo.IsCall(r) {
 			s.serveDynamo(w, r)

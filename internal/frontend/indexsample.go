@@ -13,7 +13,7 @@ import (
 )
 
 func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.IndexSample, error) {
-	b, _, err := a.authorize(ctx, req.GetName().GetTable(), api.Grant_READ)
+	b, _, err := a.authorize(ctx, req.GetName().GetTable(), api.Grant_SCAN)
 	if err != nil {
 		return nil, err
 	}

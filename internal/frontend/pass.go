@@ -34,6 +34,9 @@ func pass[Request tableRequest, Reply limits.Message](ctx context.Context, s *Se
 	if err != nil {
 		return none, s.turnAway(ctx, req, err)
 	}
+	if right == api.Grant_SCAN || right == api.Grant_FEED {
+		s.noteExport(ctx, right, req.GetTable())
+	}
 	return passAuthorized(ctx, s, b, right, call, req)
 }
 

@@ -78,7 +78,7 @@ func (r records) beginBatch(ctx context.Context, calls int) error {
 }
 
 func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Scan, req)
+	return pass(ctx, r.Server, api.Grant_SCAN, (*gateway.Gateway).Scan, req)
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
@@ -91,14 +91,14 @@ func (r records) Changes(ctx context.Context, req *api.ChangesRequest) (*api.Cha
 	}
 	ctx, cancel := r.untilStop(ctx)
 	defer cancel()
-	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, req)
+	return pass(ctx, r.Server, api.Grant_FEED, (*gateway.Gateway).Changes, req)
 }
 
-// Cut serves the streams of DynamoDB's protocol (stream.Feed). It is a backup's read, but needs only the read right,
+// Cut serves the streams of DynamoDB's protocol (stream.Feed). It is a backup's read, but needs only the right to the feed,
 // since the time is one that a shard of the table has reached, and not one that the caller chose. It must return
 // only the cursor, since a backup's read also has the changes of a table that has no feed.
 func (r records) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (cursor string, _ error) {
-	reply, err := pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, stream.CutRequest(req, untilUs))
+	reply, err := pass(ctx, r.Server, api.Grant_FEED, (*gateway.Gateway).Changes, stream.CutRequest(req, untilUs))
 	return reply.GetCursor(), err
 }
 
@@ -119,6 +119,7 @@ func (r records) Watch(req *api.ChangesRequest, stream api.Records_WatchServer) 
 			_, err = r.authorizeChanges(ctx, req)
 		}
 		if err == nil {
+			r.noteExport(ctx, api.Grant_FEED, req.Table)
 			err = sendReserved(ctx, stream, page)
 		}
 		if err != nil {
@@ -147,7 +148,7 @@ func sendReserved(ctx context.Context, stream api.Records_WatchServer, page *api
 }
 
 func (r records) authorizeChanges(ctx context.Context, req *api.ChangesRequest) (*Backend, error) {
-	table, right := req.Table, api.Grant_READ
+	table, right := req.Table, api.Grant_FEED
 	if req.Backup != nil {
 		table, right = auth.AllTables, api.Grant_ADMIN
 	}

@@ -497,6 +497,58 @@ func (x *Inspection) GetOtherHistories() *api.OtherHistories {
 	return nil
 }
 
+type AuditCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Entries       []*api.AuditEntry      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditCopy) Reset() {
+	*x = AuditCopy{}
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditCopy) ProtoMessage() {}
+
+func (x *AuditCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditCopy.ProtoReflect.Descriptor instead.
+func (*AuditCopy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuditCopy) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *AuditCopy) GetEntries() []*api.AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -540,14 +592,18 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12F\n" +
-	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories2\xaa\x05\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"V\n" +
+	"\tAuditCopy\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x123\n" +
+	"\aentries\x18\x02 \x03(\v2\x19.ledgerline.v1.AuditEntryR\aentries2\xeb\x05\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
 	"\x05Admit\x12\x15.ledgerline.wire.Join\x1a\x1d.ledgerline.wire.CatalogReply\x12@\n" +
 	"\vDispensable\x12\x19.ledgerline.wire.Identity\x1a\x16.google.protobuf.Empty\x12U\n" +
 	"\x13ExchangeRevocations\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1e.ledgerline.v1.RevocationLists\x12?\n" +
-	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x128\n" +
+	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReply\x12?\n" +
+	"\tKeepAudit\x12\x1a.ledgerline.wire.AuditCopy\x1a\x16.google.protobuf.Empty\x128\n" +
 	"\x03Top\x12\x19.ledgerline.v1.TopRequest\x1a\x16.ledgerline.wire.Usage\x12I\n" +
 	"\vNameCallers\x12\x1c.ledgerline.wire.CallerNames\x1a\x1c.ledgerline.wire.CallerNames\x12>\n" +
 	"\aInspect\x12\x16.google.protobuf.Empty\x1a\x1b.ledgerline.wire.Inspection\x127\n" +
@@ -565,7 +621,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Identity)(nil),            // 0: ledgerline.wire.Identity
 	(*DiscoverRequest)(nil),     // 1: ledgerline.wire.DiscoverRequest
@@ -573,59 +629,64 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Hello)(nil),               // 3: ledgerline.wire.Hello
 	(*Welcome)(nil),             // 4: ledgerline.wire.Welcome
 	(*Inspection)(nil),          // 5: ledgerline.wire.Inspection
-	(*api.Node)(nil),            // 6: ledgerline.v1.Node
-	(*api.Disk)(nil),            // 7: ledgerline.v1.Disk
-	(*Report)(nil),              // 8: ledgerline.wire.Report
-	(*api.Damage)(nil),          // 9: ledgerline.v1.Damage
-	(*api.OtherHistories)(nil),  // 10: ledgerline.v1.OtherHistories
-	(*emptypb.Empty)(nil),       // 11: google.protobuf.Empty
-	(*Join)(nil),                // 12: ledgerline.wire.Join
-	(*api.RevocationLists)(nil), // 13: ledgerline.v1.RevocationLists
-	(*api.AuditRequest)(nil),    // 14: ledgerline.v1.AuditRequest
-	(*api.TopRequest)(nil),      // 15: ledgerline.v1.TopRequest
-	(*CallerNames)(nil),         // 16: ledgerline.wire.CallerNames
-	(*Lost)(nil),                // 17: ledgerline.wire.Lost
-	(*CatalogReply)(nil),        // 18: ledgerline.wire.CatalogReply
-	(*api.AuditReply)(nil),      // 19: ledgerline.v1.AuditReply
-	(*Usage)(nil),               // 20: ledgerline.wire.Usage
+	(*AuditCopy)(nil),           // 6: ledgerline.wire.AuditCopy
+	(*api.Node)(nil),            // 7: ledgerline.v1.Node
+	(*api.Disk)(nil),            // 8: ledgerline.v1.Disk
+	(*Report)(nil),              // 9: ledgerline.wire.Report
+	(*api.Damage)(nil),          // 10: ledgerline.v1.Damage
+	(*api.OtherHistories)(nil),  // 11: ledgerline.v1.OtherHistories
+	(*api.AuditEntry)(nil),      // 12: ledgerline.v1.AuditEntry
+	(*emptypb.Empty)(nil),       // 13: google.protobuf.Empty
+	(*Join)(nil),                // 14: ledgerline.wire.Join
+	(*api.RevocationLists)(nil), // 15: ledgerline.v1.RevocationLists
+	(*api.AuditRequest)(nil),    // 16: ledgerline.v1.AuditRequest
+	(*api.TopRequest)(nil),      // 17: ledgerline.v1.TopRequest
+	(*CallerNames)(nil),         // 18: ledgerline.wire.CallerNames
+	(*Lost)(nil),                // 19: ledgerline.wire.Lost
+	(*CatalogReply)(nil),        // 20: ledgerline.wire.CatalogReply
+	(*api.AuditReply)(nil),      // 21: ledgerline.v1.AuditReply
+	(*Usage)(nil),               // 22: ledgerline.wire.Usage
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	6,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
+	7,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
 	0,  // 1: ledgerline.wire.DiscoverRequest.from:type_name -> ledgerline.wire.Identity
 	0,  // 2: ledgerline.wire.DiscoverReply.identity:type_name -> ledgerline.wire.Identity
-	6,  // 3: ledgerline.wire.DiscoverReply.found:type_name -> ledgerline.v1.Node
+	7,  // 3: ledgerline.wire.DiscoverReply.found:type_name -> ledgerline.v1.Node
 	0,  // 4: ledgerline.wire.Hello.from:type_name -> ledgerline.wire.Identity
 	0,  // 5: ledgerline.wire.Welcome.identity:type_name -> ledgerline.wire.Identity
 	0,  // 6: ledgerline.wire.Inspection.identity:type_name -> ledgerline.wire.Identity
-	7,  // 7: ledgerline.wire.Inspection.disk:type_name -> ledgerline.v1.Disk
-	8,  // 8: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
-	9,  // 9: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
-	10, // 10: ledgerline.wire.Inspection.other_histories:type_name -> ledgerline.v1.OtherHistories
-	11, // 11: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
-	1,  // 12: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
-	12, // 13: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	0,  // 14: ledgerline.wire.Peer.Dispensable:input_type -> ledgerline.wire.Identity
-	13, // 15: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
-	14, // 16: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	15, // 17: ledgerline.wire.Peer.Top:input_type -> ledgerline.v1.TopRequest
-	16, // 18: ledgerline.wire.Peer.NameCallers:input_type -> ledgerline.wire.CallerNames
-	11, // 19: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	17, // 20: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
-	0,  // 21: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 22: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	18, // 23: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	11, // 24: ledgerline.wire.Peer.Dispensable:output_type -> google.protobuf.Empty
-	13, // 25: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
-	19, // 26: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
-	20, // 27: ledgerline.wire.Peer.Top:output_type -> ledgerline.wire.Usage
-	16, // 28: ledgerline.wire.Peer.NameCallers:output_type -> ledgerline.wire.CallerNames
-	5,  // 29: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	11, // 30: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 7: ledgerline.wire.Inspection.disk:type_name -> ledgerline.v1.Disk
+	9,  // 8: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
+	10, // 9: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
+	11, // 10: ledgerline.wire.Inspection.other_histories:type_name -> ledgerline.v1.OtherHistories
+	12, // 11: ledgerline.wire.AuditCopy.entries:type_name -> ledgerline.v1.AuditEntry
+	13, // 12: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	1,  // 13: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
+	14, // 14: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	0,  // 15: ledgerline.wire.Peer.Dispensable:input_type -> ledgerline.wire.Identity
+	15, // 16: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	16, // 17: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	6,  // 18: ledgerline.wire.Peer.KeepAudit:input_type -> ledgerline.wire.AuditCopy
+	17, // 19: ledgerline.wire.Peer.Top:input_type -> ledgerline.v1.TopRequest
+	18, // 20: ledgerline.wire.Peer.NameCallers:input_type -> ledgerline.wire.CallerNames
+	13, // 21: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	19, // 22: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
+	0,  // 23: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 24: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	20, // 25: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	13, // 26: ledgerline.wire.Peer.Dispensable:output_type -> google.protobuf.Empty
+	15, // 27: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	21, // 28: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	13, // 29: ledgerline.wire.Peer.KeepAudit:output_type -> google.protobuf.Empty
+	22, // 30: ledgerline.wire.Peer.Top:output_type -> ledgerline.wire.Usage
+	18, // 31: ledgerline.wire.Peer.NameCallers:output_type -> ledgerline.wire.CallerNames
+	5,  // 32: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	13, // 33: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -642,7 +703,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

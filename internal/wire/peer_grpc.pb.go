@@ -27,6 +27,7 @@ const (
 	Peer_Dispensable_FullMethodName         = "/ledgerline.wire.Peer/Dispensable"
 	Peer_ExchangeRevocations_FullMethodName = "/ledgerline.wire.Peer/ExchangeRevocations"
 	Peer_Audit_FullMethodName               = "/ledgerline.wire.Peer/Audit"
+	Peer_KeepAudit_FullMethodName           = "/ledgerline.wire.Peer/KeepAudit"
 	Peer_Top_FullMethodName                 = "/ledgerline.wire.Peer/Top"
 	Peer_NameCallers_FullMethodName         = "/ledgerline.wire.Peer/NameCallers"
 	Peer_Inspect_FullMethodName             = "/ledgerline.wire.Peer/Inspect"
@@ -50,6 +51,8 @@ type PeerClient interface {
 	// ExchangeRevocations answers once the caller's lists are on disk.
 	ExchangeRevocations(ctx context.Context, in *api.RevocationLists, opts ...grpc.CallOption) (*api.RevocationLists, error)
 	Audit(ctx context.Context, in *api.AuditRequest, opts ...grpc.CallOption) (*api.AuditReply, error)
+	// KeepAudit stores copies of another node's entries.
+	KeepAudit(ctx context.Context, in *AuditCopy, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	Top(ctx context.Context, in *api.TopRequest, opts ...grpc.CallOption) (*Usage, error)
 	NameCallers(ctx context.Context, in *CallerNames, opts ...grpc.CallOption) (*CallerNames, error)
 	Inspect(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*Inspection, error)
@@ -125,6 +128,16 @@ func (c *peerClient) Audit(ctx context.Context, in *api.AuditRequest, opts ...gr
 	return out, nil
 }
 
+func (c *peerClient) KeepAudit(ctx context.Context, in *AuditCopy, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Peer_KeepAudit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) Top(ctx context.Context, in *api.TopRequest, opts ...grpc.CallOption) (*Usage, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Usage)
@@ -182,6 +195,8 @@ type PeerServer interface {
 	// ExchangeRevocations answers once the caller's lists are on disk.
 	ExchangeRevocations(context.Context, *api.RevocationLists) (*api.RevocationLists, error)
 	Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error)
+	// KeepAudit stores copies of another node's entries.
+	KeepAudit(context.Context, *AuditCopy) (*emptypb.Empty, error)
 	Top(context.Context, *api.TopRequest) (*Usage, error)
 	NameCallers(context.Context, *CallerNames) (*CallerNames, error)
 	Inspect(context.Context, *emptypb.Empty) (*Inspection, error)
@@ -214,6 +229,9 @@ func (UnimplementedPeerServer) ExchangeRevocations(context.Context, *api.Revocat
 }
 func (UnimplementedPeerServer) Audit(context.Context, *api.AuditRequest) (*api.AuditReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedPeerServer) KeepAudit(context.Context, *AuditCopy) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeepAudit not implemented")
 }
 func (UnimplementedPeerServer) Top(context.Context, *api.TopRequest) (*Usage, error) {
 	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
@@ -356,6 +374,24 @@ func _Peer_Audit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_KeepAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditCopy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).KeepAudit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_KeepAudit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).KeepAudit(ctx, req.(*AuditCopy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(api.TopRequest)
 	if err := dec(in); err != nil {
@@ -458,6 +494,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Audit",
 			Handler:    _Peer_Audit_Handler,
+		},
+		{
+			MethodName: "KeepAudit",
+			Handler:    _Peer_KeepAudit_Handler,
 		},
 		{
 			MethodName: "Top",

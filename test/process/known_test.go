@@ -79,9 +79,7 @@ func TestTheAuditLogOutlastsTheNodeThatTookAChange(t *testing.T) {
 			s.Kill(i)
 		}
 	}
-	var lost error
 	if noted() != taker {
-		lost = errors.New("the other two nodes lack its entry")
+		t.Error("the other two nodes lack its entry")
 	}
-	xfail.Known(t, "the audit log is not replicated", lost)
 }

@@ -2,8 +2,9 @@
 //
 // The record is lines of JSON in the node's own directory, so it needs no catalog. It promises that
 //   - a change is on disk before it is attempted, and its outcome follows under the same id;
-//   - noting a refusal never waits for the disk, and what is not written out is counted;
-//   - it takes at most 96 MiB. Each Topic has files of its own, so that a caller who can
+//   - other nodes are offered copies of all but the refusals;
+//   - noting a refusal or an export never waits for the disk, and what is not written out is counted;
+//   - it takes at most 128 MiB. Each Topic has files of its own, so that a caller who can
 //     only be refused, or only change one table, cannot push out the record of anything more.
 //
 // If the disk refuses an entry, it goes to the process's log and the change goes on:
@@ -28,7 +29,9 @@ const (
 	// Cluster is for changes to keys, certificates and nodes.
 	Cluster Topic = "cluster"
 	// Schemas is for changes to tables and indexes.
-	Schemas  Topic = "schemas"
+	Schemas Topic = "schemas"
+	// Exports is for scans and readings of feeds.
+	Exports  Topic = "exports"
 	refusals Topic = "refusals"
 )
 
@@ -58,6 +61,8 @@ type Log struct {
 	// owed has the lines that the disk has refused, under that lock.
 	owed     map[Topic][]byte
 	refusals limiter
+	exports  exports
+	share    atomic.Pointer[func(Topic, []*api.AuditEntry)]
 
 	unwritten atomic.Uint64
 }
@@ -89,8 +94,31 @@ func (l *Log) Note(topic Topic, change *api.AuditEntry) {
 
 func (l *Log) record(topic Topic, entry *api.AuditEntry) {
 	if l != nil {
-		l.write(topic, l.complete(entry))
+		l.keepAndShare(topic, l.complete(entry))
 	}
+}
+
+// ShareBy has the log give its own entries to a function too, once they are on disk.
+func (l *Log) ShareBy(share func(Topic, []*api.AuditEntry)) {
+	if l != nil {
+		l.share.Store(&share)
+	}
+}
+
+func (l *Log) keepAndShare(topic Topic, entries ...*api.AuditEntry) {
+	l.write(topic, entries...)
+	if share := l.share.Load(); share != nil {
+		(*share)(topic, entries)
+	}
+}
+
+// Keep stores what another node has shared.
+func (l *Log) Keep(topic Topic, entries []*api.AuditEntry) error {
+	if l == nil || topic != Cluster && topic != Schemas && topic != Exports {
+		return api.Errorf(api.Error_INVALID, "this node keeps no audit entries of the topic %.32q", topic)
+	}
+	l.write(topic, entries...)
+	return nil
 }
 
 func (l *Log) complete(entry *api.AuditEntry) *api.AuditEntry {

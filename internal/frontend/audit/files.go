@@ -92,9 +92,9 @@ func (l *Log) makeRoom(topic Topic, size int) error {
 	if info.Size()+int64(size) < maxFileBytes {
 		return nil
 	}
-	if topic == Schemas {
+	if topic == Schemas || topic == Exports {
 		if err := l.keep(topic); err != nil { // The disk may be full, and then the oldest file has to go.
-			l.process.Warn("the oldest changes to schemas are dropped from the audit log whole", "error", err)
+			l.process.Warn("the oldest entries are dropped from the audit log whole", "topic", topic, "error", err)
 		}
 	}
 	for age := filesPerTopic - 1; age > 0; age-- {
@@ -177,9 +177,13 @@ func appendLines(path string, lines []byte) error {
 // Read returns the newest entries that a request asks for, oldest first, and each change once.
 func (l *Log) Read(req *api.AuditRequest) (entries []*api.AuditEntry, err error) {
 	topics := []Topic{Cluster, Schemas}
-	if req.Refusals {
+	switch {
+	case req.Refusals:
 		l.flush(false)
 		topics = []Topic{refusals}
+	case req.Exports:
+		l.flush(false)
+		topics = []Topic{Exports}
 	}
 	for _, topic := range topics {
 		for age := filesPerTopic - 1; age >= 0; age-- {
@@ -215,7 +219,7 @@ func scan(path string, each func(*api.AuditEntry)) error {
 	return lines.Err()
 }
 
-// Newest sorts entries by time, lets each outcome stand for its request, and keeps as many as were asked for.
+// Newest sorts entries by time, drops their copies, lets each outcome stand for its request, and keeps as many as were asked for.
 func Newest(entries []*api.AuditEntry, req *api.AuditRequest) []*api.AuditEntry {
 	ended := map[string]bool{}
 	for _, entry := range entries {
@@ -224,7 +228,10 @@ func Newest(entries []*api.AuditEntry, req *api.AuditRequest) []*api.AuditEntry 
 		}
 	}
 	entries = slices.DeleteFunc(entries, func(e *api.AuditEntry) bool { return e.Outcome == Requested && ended[e.Id] })
-	slices.SortStableFunc(entries, func(a, b *api.AuditEntry) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortStableFunc(entries, func(a, b *api.AuditEntry) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Detail, b.Detail))
+	})
+	entries = slices.CompactFunc(entries, (*api.AuditEntry).EqualVT)
 	limit := int(min(cmp.Or(req.Limit, defaultLimit), maxLimit))
 	return entries[max(0, len(entries)-limit):]
 }

@@ -61,7 +61,7 @@ func (l *Log) Refused(entry *api.AuditEntry, stranger bool) {
 	r.pending = append(r.pending, l.complete(entry))
 }
 
-// Run writes refusals out until the context ends. Only it opens the next window, so none pile up behind a slow disk.
+// Run writes refusals and exports out until the context ends. Only it opens the next window, so none pile up behind a slow disk.
 func (l *Log) Run(ctx context.Context) {
 	l.prepare()
 	defer l.flush(true)
@@ -77,6 +77,7 @@ func (l *Log) Run(ctx context.Context) {
 
 func (l *Log) flush(endWindow bool) {
 	l.catchUp()
+	l.flushExports()
 	r := &l.refusals
 	r.mu.Lock()
 	entries := r.pending

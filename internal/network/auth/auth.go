@@ -88,7 +88,7 @@ func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Er
 	if err := rights.checkParts(NeedsOf(req.Transact, req.TransactGet)); err != nil {
 		return err
 	}
-	needed := api.Grant_READ
+	needed := cmp.Or(ExportOf(req), api.Grant_READ)
 	switch {
 	case req.Changes.GetBackup(): // It sets commit times, which the next backup spreads to all tables.
 		if err := rights.Check(AllTables, api.Grant_ADMIN); err != nil {
@@ -123,9 +123,30 @@ func (r Rights) Allow(table string, right api.Grant_Right) bool {
 			return g.Table == AllTables
 		case g.Right == api.Grant_METRICS:
 			return false
+		case right == api.Grant_NONE:
+			return true
+		case g.Table != table && g.Table != AllTables:
+			return false
+		case right == api.Grant_STATUS || g.Right == api.Grant_STATUS:
+			return right == api.Grant_STATUS
+		case right == api.Grant_SCAN:
+			return !g.NoScans
+		case right == api.Grant_FEED:
+			return !g.NoFeeds
 		}
-		return right == api.Grant_NONE || g.Right >= right && (g.Table == table || g.Table == AllTables)
+		return g.Right >= right
 	})
+}
+
+// ExportOf returns SCAN or FEED for a request that reads all of a table, and otherwise NONE.
+func ExportOf(req *api.NativeRequest) api.Grant_Right {
+	switch {
+	case req.Scan != nil:
+		return api.Grant_SCAN
+	case req.Changes != nil:
+		return api.Grant_FEED
+	}
+	return api.Grant_NONE
 }
 
 // Check is Allow, with FORBIDDEN for no.
@@ -133,8 +154,15 @@ func (r Rights) Check(table string, right api.Grant_Right) *api.Error {
 	if r.Allow(table, right) {
 		return nil
 	}
-	if right == api.Grant_NONE {
+	switch {
+	case right == api.Grant_NONE:
 		return api.Errorf(api.Error_FORBIDDEN, "this API key is for /metrics alone")
+	case right == api.Grant_SCAN && r.Allow(table, api.Grant_READ):
+		return api.Errorf(api.Error_FORBIDDEN, "this API key's grant leaves out scans of %s", table)
+	case right == api.Grant_FEED && r.Allow(table, api.Grant_READ):
+		return api.Errorf(api.Error_FORBIDDEN, "this API key's grant leaves out the change feed of %s", table)
+	case right == api.Grant_SCAN, right == api.Grant_FEED, right == api.Grant_STATUS && table != AllTables:
+		right = api.Grant_READ
 	}
 	return api.Errorf(api.Error_FORBIDDEN, "this needs an API key with the grant %s", FormatGrant(&api.Grant{Table: table, Right: right}))
 }

@@ -48,22 +48,47 @@ func FormatExpiry(key *api.APIKey) string {
 	return time.Unix(key.Expires, 0).UTC().Format(time.RFC3339)
 }
 
-// ParseGrant reads a grant such as "orders:write" or "*:read".
+// What a grant leaves out follows its right.
+const noScans, noFeeds = "no-scans", "no-feeds"
+
+// ParseGrant reads a grant such as "orders:write", "*:read" or "accounts:write:no-scans:no-feeds".
 func ParseGrant(text string) (*api.Grant, *api.Error) {
-	table, right, _ := strings.Cut(text, ":")
-	g := &api.Grant{Table: table, Right: api.Grant_Right(api.Grant_Right_value[strings.ToUpper(right)])}
+	table, rest, _ := strings.Cut(text, ":")
+	words := strings.Split(rest, ":")
+	g := &api.Grant{Table: table, Right: api.Grant_Right(api.Grant_Right_value[strings.ToUpper(words[0])])}
+	for _, word := range words[1:] {
+		if word != noScans && word != noFeeds {
+			return nil, errBadGrant()
+		}
+		g.NoScans, g.NoFeeds = g.NoScans || word == noScans, g.NoFeeds || word == noFeeds
+	}
 	return g, checkGrant(g)
 }
 
 // FormatGrant undoes ParseGrant.
-func FormatGrant(g *api.Grant) string { return g.Table + ":" + strings.ToLower(g.Right.String()) }
+func FormatGrant(g *api.Grant) string {
+	text := g.Table + ":" + strings.ToLower(g.Right.String())
+	if g.NoScans {
+		text += ":" + noScans
+	}
+	if g.NoFeeds {
+		text += ":" + noFeeds
+	}
+	return text
+}
 
 func checkGrant(g *api.Grant) *api.Error {
-	if g.Right == api.Grant_METRICS && g.Table == AllTables {
+	named, whole := g.Table == AllTables || validName.MatchString(g.Table), !g.NoScans && !g.NoFeeds
+	switch {
+	case (g.Right == api.Grant_READ || g.Right == api.Grant_WRITE) && named,
+		g.Right == api.Grant_ADMIN && named && whole, // An admin could read everything by an index of its own.
+		(g.Right == api.Grant_METRICS || g.Right == api.Grant_STATUS) && g.Table == AllTables && whole:
 		return nil
 	}
-	if g.Right < api.Grant_READ || g.Right > api.Grant_ADMIN || g.Table != AllTables && !validName.MatchString(g.Table) {
-		return api.Errorf(api.Error_INVALID, "a grant is a table's name or *, then :read, :write or :admin; or it is *:metrics")
-	}
-	return nil
+	return errBadGrant()
+}
+
+func errBadGrant() *api.Error {
+	const text = "a grant is a table's name or *, then :read, :write or :admin; or it is *:metrics or *:status. :%s and :%s may follow :read and :write"
+	return api.Errorf(api.Error_INVALID, text, noScans, noFeeds)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Redact returns what the caller may see of a delta: the nodes, which it routes by, and
-// the tables that it may read, with their shards. Only *:admin sees API keys, and nobody
+// the tables that it may see, with their shards. Only *:admin sees API keys, and nobody
 // sees their hashes. The view is the node's, which may be older or newer than the delta.
 //
 // It lists what may pass, so a field that is added to Delta stays hidden until it is named here.
@@ -22,12 +22,12 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 	}
 	hidden := map[api.TableID]bool{}
 	for _, table := range view.TablesWithDropped() {
-		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
+		hidden[table.Id] = !r.Allow(table.Name, api.Grant_STATUS)
 	}
 	for _, table := range delta.Tables {
-		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
+		hidden[table.Id] = !r.Allow(table.Name, api.Grant_STATUS)
 		if !hidden[table.Id] {
-			shown.Tables = append(shown.Tables, shadowsFirst(table))
+			shown.Tables = append(shown.Tables, HideValues(r, table.Name, shadowsFirst(table)))
 		}
 	}
 	// A shard whose table this node has yet to hear of passes. It names nothing, and
@@ -61,7 +61,7 @@ func shadowsFirst(table *api.Table) *api.Table {
 
 // onlyTables returns the names that the rights are on, or nil if they are on all tables.
 func (r Rights) onlyTables() (names []string) {
-	if r.Allow(AllTables, api.Grant_READ) {
+	if r.Allow(AllTables, api.Grant_STATUS) {
 		return nil
 	}
 	for _, g := range r {

@@ -1,0 +1,40 @@
+package auth
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// HideValues returns a description of a table or of the cluster without the keys and values that it quotes, unless
+// the rights let the caller read them.
+func HideValues[M proto.Message](r Rights, table string, description M) M {
+	if r.Allow(table, api.Grant_READ) {
+		return description
+	}
+	description = proto.CloneOf(description)
+	clearBytes(description.ProtoReflect())
+	return description
+}
+
+// clearBytes goes by reflection, since every key and value is a field of bytes, and a new one must not be forgotten.
+// An index's definition quotes only what its maker wrote.
+func clearBytes(m protoreflect.Message) {
+	if _, isDefinition := m.Interface().(*api.IndexDefinition); isDefinition {
+		return
+	}
+	for field, v := range m.Range {
+		switch {
+		case field.Kind() == protoreflect.BytesKind:
+			m.Clear(field)
+		case field.Message() == nil || field.IsMap():
+		case field.IsList():
+			for i := range v.List().Len() {
+				clearBytes(v.List().Get(i).Message())
+			}
+		default:
+			clearBytes(v.Message())
+		}
+	}
+}

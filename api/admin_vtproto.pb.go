@@ -807,6 +807,7 @@ func (m *AuditRequest) CloneVT() *AuditRequest {
 	r.Refusals = m.Refusals
 	r.Limit = m.Limit
 	r.Before = m.Before
+	r.Exports = m.Exports
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2535,6 +2536,9 @@ func (this *AuditRequest) EqualVT(that *AuditRequest) bool {
 		return false
 	}
 	if this.Before != that.Before {
+		return false
+	}
+	if this.Exports != that.Exports {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5179,6 +5183,16 @@ func (m *AuditRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Exports {
+		i--
+		if m.Exports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Before) > 0 {
 		i -= len(m.Before)
 		copy(dAtA[i:], m.Before)
@@ -7140,6 +7154,9 @@ func (m *AuditRequest) SizeVT() (n int) {
 	l = len(m.Before)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Exports {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12485,6 +12502,26 @@ func (m *AuditRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Before = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Exports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Exports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

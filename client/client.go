@@ -37,7 +37,8 @@ type Config struct {
 	// Silence is how long a node may say nothing, while it has requests to
 	// answer, before other replicas are asked too. The default is 30 ms. Raise
 	// it well above the round trip if the cluster is far away. After false
-	// alarms the client waits up to 90 ms longer, for a few seconds.
+	// alarms the client waits up to 90 ms longer, for a few seconds. One
+	// connection may be silent five times as long, while its node answers on others.
 	Silence time.Duration
 	// TLS is for a cluster that has certificates; see [LoadTLS]. Without it,
 	// connections are not encrypted.

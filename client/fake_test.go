@@ -57,6 +57,7 @@ type fake struct {
 	seen        []seen
 	forget      bool
 	seesCancels bool
+	seesPings   bool
 }
 
 type seen struct {
@@ -217,7 +218,7 @@ func (n fakeNode) serve(conn *framed.Conn) {
 			return
 		}
 		n.with(func() {
-			if req.Shard != 0 && !n.forget || req.Cancel && n.seesCancels {
+			if req.Shard != 0 && !n.forget || req.Cancel && n.seesCancels || req.Shard == 0 && !req.Cancel && n.seesPings {
 				n.seen = append(n.seen, seen{n.id, hello.Shard, req})
 			}
 			if n.frozen[n.id] {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -41,6 +42,44 @@ func TestABusyLaneGetsAConnectionOfItsOwn(t *testing.T) {
 	f.await("that connection cancels it", func() bool {
 		return slices.ContainsFunc(f.requests(), func(s seen) bool { return s.Cancel && s.dialledFor == 4 })
 	})
+}
+
+func TestASlowCallBringsNoEarlyPingWhileItsNodeAnswersOthers(t *testing.T) {
+	t.Parallel()
+	const silence = time.Second
+	f := newFake(t)
+	f.welcome = func(*api.NativeHello) *api.NativeReply { return &api.NativeReply{Lanes: fakeLanes} }
+	c := f.dial(Config{Silence: silence})
+	getOnce := func() {
+		if _, err := c.Get(t.Context(), get()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	getOnce()
+	f.await("queries come by a connection to their lane", func() bool {
+		_, err := c.Query(t.Context(), query("x"))
+		return err == nil && f.requests()[len(f.requests())-1].dialledFor == 4
+	})
+	f.with(func() {
+		f.seesPings = true
+		f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+			if node == 1 && req.Query != nil {
+				return nil
+			}
+			return ledBy(1)(node, req)
+		}
+	})
+	began := time.Now()
+	if err := c.StartQuery(query("x"), time.Minute, func(*api.QueryReply, error) {}); err != nil {
+		t.Fatal(err)
+	}
+	f.await("the silent connection is pinged", func() bool {
+		getOnce()
+		return slices.ContainsFunc(f.requests(), func(s seen) bool { return s.node == 1 && s.Shard == 0 && s.dialledFor == 4 })
+	})
+	if after := time.Since(began); after < 2*silence {
+		t.Errorf("the ping came after %v", after)
+	}
 }
 
 func TestANodeThatRefusesFurtherConnectionsStillGetsEveryCall(t *testing.T) {

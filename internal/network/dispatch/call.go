@@ -198,12 +198,12 @@ func (k *call) run(ctx context.Context) *api.Error {
 
 // await returns once a call that has been started has ended. It is told whether that is so already.
 func (k *call) await(ctx context.Context, done bool) *api.Error {
-	wanted, _ := ctx.Value(wantedKey{}).(<-chan struct{})
 	for !done {
 		if k.view != k.owner.View() {
 			done = k.relocate(ctx)
 			continue
 		}
+		wanted, _ := ctx.Value(wantedKey{}).(<-chan struct{})
 		interrupted := deadline.Interrupted(ctx) // The router ends the call at its deadline.
 		if interrupted == nil && wanted == nil {
 			done = k.take(<-k.events)

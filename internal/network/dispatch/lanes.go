@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -13,12 +14,17 @@ import (
 //
 // A side link is only a shortcut. No call waits for one to open, and one that fails or falls silent is passed over.
 // The main link alone judges whether the node is alive.
+//
+// Each of these links has few calls, so one slow write leaves it silent. If that brought a ping, a node that fell behind
+// would get thousands of them just then. So a link is borne for longer while the node speaks on another.
 
 const (
 	// linksPerNode bounds a node's links. A request's id, modulo this, is the side of the link that carries it.
 	linksPerNode = 64
 	// A side link is opened for a lane that gets so many calls in a second, if the node is near.
 	busyCalls = 16
+	// A link that alone is silent is pinged after so many times Config.Silence.
+	loneSilences = 4
 )
 
 // lanes is a link's part in that.
@@ -28,6 +34,9 @@ type lanes struct {
 	// wanted counts the calls that a side link could not take. It is under that link's lock.
 	wanted framed.Demand
 }
+
+// nodeSpokeAt returns the place of the time at which the node last spoke on any link.
+func (l *link) nodeSpokeAt() *atomic.Int64 { return &cmp.Or(l.main, l).spokeAt }
 
 // toward returns the link by which a request for a shard should go.
 func (l *link) toward(shard api.ShardID) *link {

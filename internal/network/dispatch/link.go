@@ -61,6 +61,8 @@ type link struct {
 	open   atomic.Pointer[connection] // nil until the handshake is over
 	// avoidAt is when a refusal may next move the node's calls elsewhere. It is the reader's.
 	avoidAt time.Duration
+	// spokeAt is used only in a main link: see nodeSpokeAt.
+	spokeAt atomic.Int64
 
 	mu sync.Mutex
 	// hangUp ends the connection, and is nil while there is none.
@@ -226,12 +228,16 @@ func (l *link) check() (suspected bool) {
 	half := l.owner.patience.At(now)
 	quiet, next := now-l.quietSince, now+half
 	l.watching = l.hangUp != nil && l.owes()
-	l.behind.Store(l.watching && quiet >= half && l.hasUnread())
+	nodeSilentAt := time.Duration(l.nodeSpokeAt().Load()) + half
+	borne := now < nodeSilentAt && quiet/loneSilences < l.owner.config.Silence
+	l.behind.Store(l.watching && quiet >= half && !borne && l.hasUnread())
 	switch {
 	case !l.watching:
 		return false
 	case quiet < half:
 		next = l.quietSince + half
+	case borne:
+		next = nodeSilentAt
 	case l.open.Load().advanced(l.pinged):
 		l.quietSince = now
 		l.suspect.Store(false)
@@ -337,6 +343,7 @@ func (l *link) receive(replies *replyReader) error {
 			return err
 		}
 		now := l.owner.timer.now()
+		l.nodeSpokeAt().Store(int64(now))
 		l.mu.Lock()
 		if l.pinged && l.suspect.Load() {
 			l.owner.patience.FalseAlarm(now)

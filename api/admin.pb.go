@@ -233,6 +233,7 @@ type AlterRequest struct {
 	//	*AlterRequest_LimitApiKey
 	//	*AlterRequest_SuspendApiKeys
 	//	*AlterRequest_EnableApiKey
+	//	*AlterRequest_SetSetting
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
 	// Random, and the same for every try of one change, so that a late try
 	// cannot undo a later change. The node draws one if it is 0.
@@ -520,6 +521,15 @@ func (x *AlterRequest) GetEnableApiKey() string {
 	return ""
 }
 
+func (x *AlterRequest) GetSetSetting() *Setting {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SetSetting); ok {
+			return x.SetSetting
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -697,6 +707,11 @@ type AlterRequest_EnableApiKey struct {
 	EnableApiKey string `protobuf:"bytes,15,opt,name=enable_api_key,json=enableApiKey,proto3,oneof"`
 }
 
+type AlterRequest_SetSetting struct {
+	// Takes effect at once. Without a value, the nodes' flag counts again.
+	SetSetting *Setting `protobuf:"bytes,312,opt,name=set_setting,json=setSetting,proto3,oneof"`
+}
+
 func (*AlterRequest_CreateTable) isAlterRequest_Change() {}
 
 func (*AlterRequest_DropTable) isAlterRequest_Change() {}
@@ -746,6 +761,8 @@ func (*AlterRequest_LimitApiKey) isAlterRequest_Change() {}
 func (*AlterRequest_SuspendApiKeys) isAlterRequest_Change() {}
 
 func (*AlterRequest_EnableApiKey) isAlterRequest_Change() {}
+
+func (*AlterRequest_SetSetting) isAlterRequest_Change() {}
 
 // FollowBackup makes the cluster a standby, or gives a standby a new follower and shuts out the writes of the last.
 type FollowBackup struct {
@@ -2505,7 +2522,9 @@ type AuditRequest struct {
 	// How many of the newest entries: 100 by default, and 1,000 at most.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Unless empty, only entries whose time sorts before this text.
-	Before        string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Before string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	// Scans and readings of feeds instead of changes.
+	Exports       bool `protobuf:"varint,4,opt,name=exports,proto3" json:"exports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2559,6 +2578,13 @@ func (x *AuditRequest) GetBefore() string {
 		return x.Before
 	}
 	return ""
+}
+
+func (x *AuditRequest) GetExports() bool {
+	if x != nil {
+		return x.Exports
+	}
+	return false
 }
 
 type AuditReply struct {
@@ -2778,6 +2804,8 @@ type StatusReply struct {
 	Notes []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
 	// What users feel, or soon may, although nothing is down: calls that are slow or refused, and work that stands still.
 	Warnings []string `protobuf:"bytes,16,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The values that are in force, from the catalog or else from its leader's flags.
+	Settings []*Setting `protobuf:"bytes,17,rep,name=settings,proto3" json:"settings,omitempty"`
 	// The data format that the cluster is at.
 	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// The backups, and then the consumers of change feeds. Each lag is as of now.
@@ -2870,6 +2898,13 @@ func (x *StatusReply) GetNotes() []string {
 func (x *StatusReply) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *StatusReply) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -3603,7 +3638,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xf6\f\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xb2\r\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3637,7 +3672,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12@\n" +
 	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12*\n" +
 	"\x10suspend_api_keys\x18\x0e \x01(\bH\x00R\x0esuspendApiKeys\x12&\n" +
-	"\x0eenable_api_key\x18\x0f \x01(\tH\x00R\fenableApiKey\x12\x1d\n" +
+	"\x0eenable_api_key\x18\x0f \x01(\tH\x00R\fenableApiKey\x12:\n" +
+	"\vset_setting\x18\xb8\x02 \x01(\v2\x16.ledgerline.v1.SettingH\x00R\n" +
+	"setSetting\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12\x1d\n" +
@@ -3800,11 +3837,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vRevokeReply\x12\x1d\n" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12\x1c\n" +
-	"\tunreached\x18\x02 \x03(\tR\tunreached\"X\n" +
+	"\tunreached\x18\x02 \x03(\tR\tunreached\"r\n" +
 	"\fAuditRequest\x12\x1a\n" +
 	"\brefusals\x18\x01 \x01(\bR\brefusals\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\tR\x06before\"_\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\x12\x18\n" +
+	"\aexports\x18\x04 \x01(\bR\aexports\"_\n" +
 	"\n" +
 	"AuditReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.ledgerline.v1.AuditEntryR\aentries\x12\x1c\n" +
@@ -3820,7 +3858,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\xa7\x03\n" +
+	"\rStatusRequest\"\xdb\x03\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -3830,7 +3868,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x1a\n" +
-	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x12\x16\n" +
+	"\bwarnings\x18\x10 \x03(\tR\bwarnings\x122\n" +
+	"\bsettings\x18\x11 \x03(\v2\x16.ledgerline.v1.SettingR\bsettings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
 	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
@@ -3970,30 +4009,31 @@ var file_api_admin_proto_goTypes = []any{
 	(*Risk)(nil),                 // 40: ledgerline.v1.Risk
 	(*GiveUpReply)(nil),          // 41: ledgerline.v1.GiveUpReply
 	(*APIKey)(nil),               // 42: ledgerline.v1.APIKey
-	(*Following)(nil),            // 43: ledgerline.v1.Following
-	(*FieldType)(nil),            // 44: ledgerline.v1.FieldType
-	(*Label)(nil),                // 45: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 46: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 47: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 48: ledgerline.v1.IndexDefinition
-	(*Unindexable)(nil),          // 49: ledgerline.v1.Unindexable
-	(*Index)(nil),                // 50: ledgerline.v1.Index
-	(*Spread)(nil),               // 51: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 52: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 53: ledgerline.v1.Progress
-	(*Node)(nil),                 // 54: ledgerline.v1.Node
-	(*Disk)(nil),                 // 55: ledgerline.v1.Disk
-	(*Shard)(nil),                // 56: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 57: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 58: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 59: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 60: ledgerline.v1.TopRequest
-	(*LoadBackupRequest)(nil),    // 61: ledgerline.v1.LoadBackupRequest
-	(*Delta)(nil),                // 62: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 63: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 64: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 65: ledgerline.v1.TopReply
-	(*LoadBackupReply)(nil),      // 66: ledgerline.v1.LoadBackupReply
+	(*Setting)(nil),              // 43: ledgerline.v1.Setting
+	(*Following)(nil),            // 44: ledgerline.v1.Following
+	(*FieldType)(nil),            // 45: ledgerline.v1.FieldType
+	(*Label)(nil),                // 46: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 47: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 48: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 49: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 50: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 51: ledgerline.v1.Index
+	(*Spread)(nil),               // 52: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 53: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 54: ledgerline.v1.Progress
+	(*Node)(nil),                 // 55: ledgerline.v1.Node
+	(*Disk)(nil),                 // 56: ledgerline.v1.Disk
+	(*Shard)(nil),                // 57: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 58: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 59: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 60: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 61: ledgerline.v1.TopRequest
+	(*LoadBackupRequest)(nil),    // 62: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 63: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 64: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 65: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 66: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 67: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -4014,76 +4054,78 @@ var file_api_admin_proto_depIdxs = []int32{
 	7,  // 15: ledgerline.v1.AlterRequest.follow_keys:type_name -> ledgerline.v1.FollowKeys
 	42, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	2,  // 17: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	43, // 18: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
-	42, // 19: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
-	44, // 20: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	45, // 21: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
-	15, // 22: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	46, // 23: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	47, // 24: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	45, // 25: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	46, // 26: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	46, // 27: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	17, // 28: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	48, // 29: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	49, // 30: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
-	17, // 31: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	50, // 32: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	51, // 33: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	52, // 34: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	23, // 35: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	52, // 36: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 37: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	30, // 38: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	33, // 39: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	38, // 40: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	20, // 41: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	53, // 42: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	54, // 43: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	55, // 44: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	36, // 45: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	35, // 46: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	34, // 47: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	37, // 48: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	37, // 49: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	56, // 50: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	57, // 51: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	40, // 52: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 53: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 54: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	17, // 55: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	15, // 56: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
-	53, // 57: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	21, // 58: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	58, // 59: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	31, // 60: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	39, // 61: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	59, // 62: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	24, // 63: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	25, // 64: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	28, // 65: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	60, // 66: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	61, // 67: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
-	62, // 68: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	19, // 69: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	20, // 70: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	16, // 71: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	53, // 72: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	22, // 73: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	63, // 74: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	32, // 75: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	41, // 76: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	64, // 77: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	27, // 78: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	26, // 79: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	29, // 80: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	65, // 81: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	66, // 82: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
-	68, // [68:83] is the sub-list for method output_type
-	53, // [53:68] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	43, // 18: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
+	44, // 19: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
+	42, // 20: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
+	45, // 21: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	46, // 22: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	15, // 23: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	47, // 24: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	48, // 25: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	46, // 26: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	47, // 27: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	47, // 28: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	17, // 29: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	49, // 30: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	50, // 31: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	17, // 32: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	51, // 33: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	52, // 34: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	53, // 35: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	23, // 36: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	53, // 37: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 38: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	30, // 39: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	33, // 40: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	38, // 41: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	20, // 42: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	43, // 43: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
+	54, // 44: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	55, // 45: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	56, // 46: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	36, // 47: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	35, // 48: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	34, // 49: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	37, // 50: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	37, // 51: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	57, // 52: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	58, // 53: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	40, // 54: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 55: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 56: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	17, // 57: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	15, // 58: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	54, // 59: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	21, // 60: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	59, // 61: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	31, // 62: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	39, // 63: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	60, // 64: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	24, // 65: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	25, // 66: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	28, // 67: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	61, // 68: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	62, // 69: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	63, // 70: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	19, // 71: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	20, // 72: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	16, // 73: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	54, // 74: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	22, // 75: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	64, // 76: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	32, // 77: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	41, // 78: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	65, // 79: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	27, // 80: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	26, // 81: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	29, // 82: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	66, // 83: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	67, // 84: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	70, // [70:85] is the sub-list for method output_type
+	55, // [55:70] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -4125,6 +4167,7 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_LimitApiKey)(nil),
 		(*AlterRequest_SuspendApiKeys)(nil),
 		(*AlterRequest_EnableApiKey)(nil),
+		(*AlterRequest_SetSetting)(nil),
 	}
 	file_api_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[19].OneofWrappers = []any{}

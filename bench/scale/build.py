@@ -71,7 +71,7 @@ EDITS = [
         "func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {",
         '@ p.counts().Add("in", p.kindOf(e), 1);',
     ),
-    ("replication/host/receive.go", "w := h.workerOf(id)", "@; w.endpoint.countSubmission(req)"),
+    ("replication/host/receive.go", "w := h.workerOf(id)", "@; w.countSubmission(req)"),
 ]
 # This is how the product asks the kernel itself to wait.
 KERNEL_WAIT = re.compile(r"NsecToTimespec\(((?:[^()]|\((?:[^()]|\([^()]*\))*\))*)\)")

@@ -162,12 +162,12 @@ func (n *Node) next(data []byte) *raftpb.Entry {
 	return &e.Entry
 }
 
-// Synced says that an entry which the fast path made is durable. Off the fast path, Ready sees to that instead.
+// Synced says that an entry which the fast path made is durable, and all before it. Off the fast path, Ready sees to that instead.
 func (n *Node) Synced(index uint64) {
 	if !n.Fast() {
 		return
 	}
-	invariant.Check(index == n.synced+1 && index <= n.last, "the fast path's entries are synced in order")
+	invariant.Check(index > n.synced && index <= n.last, "the fast path's entries are synced in order")
 	if n.synced = index; n.role == leading {
 		n.advanceCommit()
 	}

@@ -111,9 +111,10 @@ func (m *member) receive(in *raftpb.Message) {
 		w.Entries = append(w.Entries, &wire.RaftEntry{Term: api.Term(e.GetTerm()), Data: e.Data})
 	}
 	if Plain(w) && (m.Fast() || len(m.afterSync) == 0 && m.Follow()) {
-		if e := m.Append(w); e != nil {
+		if entries := m.Append(nil, w); entries != nil {
 			m.group.fastAppends++
-			m.append([]*raftpb.Entry{e}, func() {
+			e := entries[len(entries)-1]
+			m.append(entries, func() {
 				m.Synced(e.GetIndex())
 				m.send(raftpb.MsgAppResp, w.From, e.GetIndex(), e)
 			})

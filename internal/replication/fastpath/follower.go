@@ -7,14 +7,19 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Plain reports whether a message is of the kind that a follower may take on the fast path: one small, ordinary entry
-// that follows another of its leader's term.
+// Plain reports whether a message is of the kind that a follower may take on the fast path: a few small, ordinary entries
+// that follow another of their leader's term.
 func Plain(m *wire.RaftMessage) bool {
-	if m.Type != uint32(raftpb.MsgApp) || len(m.Entries) != 1 || m.LogTerm != m.Term {
+	if m.Type != uint32(raftpb.MsgApp) || len(m.Entries) == 0 || len(m.Entries) > MaxLag || m.LogTerm != m.Term {
 		return false
 	}
-	e := m.Entries[0]
-	return e.Term == m.Term && e.Type == uint32(raftpb.EntryNormal) && len(e.Data) <= maxEntryBytes
+	bytes := 0
+	for _, e := range m.Entries {
+		if bytes += len(e.Data); e.Term != m.Term || e.Type != uint32(raftpb.EntryNormal) {
+			return false
+		}
+	}
+	return bytes <= maxEntryBytes
 }
 
 // Follow puts a follower that knows its leader on the fast path, and reports whether it is on it.
@@ -29,14 +34,17 @@ func (n *Node) Follow() bool {
 	return status.RaftState == raft.StateFollower && status.Lead != 0 && n.enter(following, status)
 }
 
-// Append returns the entry of a Plain message, or nil if the message is for the library. The entry shares the message's
-// data. The caller logs it together with Commit, and acknowledges it once that is synced.
-func (n *Node) Append(m *wire.RaftMessage) *raftpb.Entry {
+// Append adds the entries of a Plain message to a list, or returns nil if the message is for the library. They share the
+// message's data. The caller logs them together with Commit, and acknowledges the last once that is synced.
+func (n *Node) Append(entries []*raftpb.Entry, m *wire.RaftMessage) []*raftpb.Entry {
 	if n.role != following || m.From != n.leader || m.Term != n.term || m.Index != n.last || n.holds(overdue) {
 		return nil
 	}
-	n.commit = max(n.commit, min(m.Commit, n.last+1))
-	return n.next(m.Entries[0].Data)
+	for _, e := range m.Entries {
+		entries = append(entries, n.next(e.Data))
+	}
+	n.commit = max(n.commit, min(m.Commit, n.last))
+	return entries
 }
 
 func (n *Node) replayAsFollower() {

@@ -57,7 +57,7 @@ func (n *Node) Lead(route func(api.ReplicaID) api.NodeID) bool {
 func (n *Node) Followers() []Follower { return n.followers }
 
 // Propose returns an entry with a copy of the data, or nil if that is for the library to make. The caller logs it, and
-// sends it to the Followers. It applies the entry as soon as Commit has reached it.
+// sends it to the Followers, at the latest when the Node has left. It applies the entry as soon as Commit has reached it.
 func (n *Node) Propose(data []byte) *raftpb.Entry {
 	lags := func(f Follower) bool { return f.Match+MaxLag <= n.last }
 	if n.role != leading || len(data) > maxEntryBytes || n.holds(overdue) || slices.ContainsFunc(n.followers, lags) {

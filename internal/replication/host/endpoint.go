@@ -125,7 +125,9 @@ func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) 
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
+func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) { p.sendPatiently(node, e, patienceOf(e)) }
+
+func (p *endpoint) sendPatiently(node api.NodeID, e *wire.Envelope, patience time.Duration) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
@@ -139,7 +141,6 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 		d = &batch{node: node}
 		p.batches[node] = d
 	}
-	patience := patienceOf(e)
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
 		d.patience = patience

@@ -82,13 +82,14 @@ func (t *term) startRound() {
 		c.timedFrom = cmp.Or(c.timedFrom, c.round)
 		t.chooseOutsiders()
 	}
+	patient := t.patientFollower()
 	for _, v := range r.voters() {
 		if v.Replica != r.id {
-			t.sendRound(v.Node, v.Replica)
+			t.sendRound(v.Node, v.Replica, v.Replica == patient)
 		}
 	}
 	for _, node := range t.clocks.outsiders {
-		t.sendRound(node, 0)
+		t.sendRound(node, 0, false)
 	}
 	t.follower(r.id).confirmed = c.round
 	t.releaseBarriers()
@@ -135,6 +136,7 @@ func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
+		t.thrift.rounds.answered(m.From, m.Round, t.Now())
 		t.roundAnswered(from, m)
 	}
 }

@@ -26,7 +26,7 @@ const (
 	maxUndecided = 8
 )
 
-// fastEntry is an entry of the fast path that is on its way to the disk.
+// fastEntry is an entry of the fast path that is on its way to the disk. It stands for those that came with it too.
 type fastEntry struct {
 	r     *replica
 	index uint64
@@ -58,21 +58,27 @@ func (t *term) proposeFast(data []byte) bool {
 	if e == nil {
 		return false
 	}
-	r.logFast(e, 0, 0)
-	out := &r.set.scratch
-	entries := out.withEntries(e)
-	for _, f := range r.raft.Followers() {
-		out.message = wire.RaftMessage{
-			Type: uint32(raftpb.MsgApp), To: f.ID, From: r.id, Term: t.number,
-			LogTerm: t.number, Index: e.GetIndex() - 1, Commit: r.raft.Commit(), Entries: entries,
-		}
-		r.send(f.Node, out.raftEnvelope())
-	}
-	entries[0].Data = nil
+	r.logFast(0, 0, e)
+	t.sendLast(len(data))
 	if now := r.set.flushedAt; t.heartbeatAt > now {
 		t.heartbeatAt = now + r.set.noticeDelay()
 	}
 	return true
+}
+
+// sendEntries sends a follower the log's last so many entries, which the fast path has made.
+func (t *term) sendEntries(to fastpath.Follower, count int) {
+	r, out := t.r, &t.r.set.scratch
+	after := r.log.LastIndex() - uint64(count)
+	entries := out.withEntries(r.log.CachedAfter(after)...)
+	out.message = wire.RaftMessage{
+		Type: uint32(raftpb.MsgApp), To: to.ID, From: r.id, Term: t.number,
+		LogTerm: t.number, Index: after, Commit: r.raft.Commit(), Entries: entries,
+	}
+	r.send(to.Node, out.raftEnvelope())
+	for _, e := range entries {
+		e.Data = nil
+	}
 }
 
 func (t *term) leadFast() bool {
@@ -91,6 +97,9 @@ func (t *term) route(id api.ReplicaID) api.NodeID {
 // receiveFast takes a message, and reports true, unless that is for the library.
 func (r *replica) receiveFast(from api.NodeID, m *wire.RaftMessage) bool {
 	if t := r.term; t != nil {
+		if m.Type == uint32(raftpb.MsgAppResp) && m.Term == t.number && !m.Reject && t.thrift.entries.latest != 0 {
+			t.thrift.entries.answered(m.From, m.Index, t.Now())
+		}
 		taken := r.raft.Acknowledge(m)
 		if taken {
 			t.applyFast()
@@ -100,13 +109,14 @@ func (r *replica) receiveFast(from api.NodeID, m *wire.RaftMessage) bool {
 	if m.From != r.leader || !fastpath.Plain(m) || !r.raft.Fast() && !r.followFast() {
 		return false
 	}
-	e := r.raft.Append(m)
-	if e == nil {
+	var space [maxHeldEntries]*raftpb.Entry
+	entries := r.raft.Append(space[:0], m)
+	if entries == nil {
 		return false
 	}
 	r.heardFromLeader(m)
 	r.noteCommit()
-	r.logFast(e, m.From, from)
+	r.logFast(m.From, from, entries...)
 	return true
 }
 
@@ -122,10 +132,10 @@ func (r *replica) followFast() bool {
 	return steady && len(r.changeEntriesAfter(r.applied.Index)) == 0 && r.raft.Follow()
 }
 
-func (r *replica) logFast(e *raftpb.Entry, leader api.ReplicaID, node api.NodeID) {
+func (r *replica) logFast(leader api.ReplicaID, node api.NodeID, entries ...*raftpb.Entry) {
 	r.rejoin.Logging()
-	r.log.Append([]*raftpb.Entry{e})
-	waiters := r.set.unsynced
+	r.log.Append(entries)
+	waiters, e := r.set.unsynced, entries[len(entries)-1]
 	waiters.entries = append(waiters.entries, fastEntry{r, e.GetIndex(), api.Term(e.GetTerm()), leader, node})
 }
 
@@ -179,6 +189,7 @@ func (r *replica) leftFastPath(held []fastpath.Follower) {
 	if t == nil {
 		return
 	}
+	t.sendHeld()
 	r.noteCommit()
 	for _, f := range r.raft.Followers() {
 		t.follower(f.ID).sentThrough = r.log.LastIndex()

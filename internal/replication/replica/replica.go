@@ -289,9 +289,11 @@ func (r *replica) member(id api.ReplicaID) *api.Member {
 	return membership.Find(r.set.View().Shard(r.shard).GetMembers(), id)
 }
 
-func (r *replica) send(node api.NodeID, e *wire.Envelope) {
+func (r *replica) send(node api.NodeID, e *wire.Envelope) { r.set.Send(node, r.addressed(e)) }
+
+func (r *replica) addressed(e *wire.Envelope) *wire.Envelope {
 	e.ToShard, e.FromShard, e.VectorHash = r.shard, r.shard, r.rejoin.Hash()
-	r.set.Send(node, e)
+	return e
 }
 
 func (r *replica) lastEntry() rejoin.Position {

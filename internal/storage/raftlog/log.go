@@ -131,6 +131,9 @@ func (l *Log) firstCached() uint64 { return l.LastIndex() + 1 - uint64(len(l.cac
 // Cached returns an entry that was appended in this run, and has not been released.
 func (l *Log) Cached(index uint64) *raftpb.Entry { return l.cache[index-l.firstCached()] }
 
+// CachedAfter is Cached for all the entries after an index. The list is good until the log changes.
+func (l *Log) CachedAfter(index uint64) []*raftpb.Entry { return l.cache[index+1-l.firstCached():] }
+
 func (l *Log) entry(index uint64) (*raftpb.Entry, error) {
 	if first := l.firstCached(); index >= first {
 		return l.cache[index-first], nil

@@ -138,7 +138,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	q.valueID = schema.Hash(value) + uint64(index.Build)
 	// Before data format 4, a relay takes no query that has tokens.
 	if !index.Definition.Unique && !req.Total && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
-		bucket = d.relays.draw(q.valueID)
+		bucket = d.relays.draw(q.valueID, view, index.Ranges, value)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.
 		return target{shard: schema.BucketShard(index.Ranges, value, 0)}, err

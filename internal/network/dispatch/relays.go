@@ -3,6 +3,10 @@ package dispatch
 import (
 	"math/rand/v2"
 	"sync/atomic"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 // relays remembers how many relays the much-read values have, as their last
@@ -12,12 +16,27 @@ type relays [256]atomic.Uint64
 
 const maxRelays = 1<<16 - 1
 
-// draw returns the bucket whose shard is to be asked.
-func (r *relays) draw(id uint64) int {
-	if n := r.of(id); n > 0 {
-		return 1 + rand.IntN(int(n))
+// draw returns the bucket whose shard is to be asked. The relays are the first buckets that another node leads than
+// the value's own, so that none takes time from its lane. In a cluster without such buckets any will do.
+func (r *relays) draw(id uint64, view *topology.View, ranges []*api.Range, value []byte) int {
+	n := int(r.of(id))
+	if n == 0 {
+		return 0
 	}
-	return 0
+	first := topology.Locate(ranges, schema.Hash(value))
+	leaderOf := func(bucket int) api.NodeID {
+		return view.Shard(ranges[(first+bucket)%len(ranges)].Shard).GetPreferredLeader()
+	}
+	drawn, own, found := rand.IntN(n), leaderOf(0), 0
+	for bucket := 1; bucket < len(ranges); bucket++ {
+		if leaderOf(bucket) == own {
+			continue
+		}
+		if found++; found > drawn {
+			return bucket
+		}
+	}
+	return 1 + drawn
 }
 
 func (r *relays) of(id uint64) uint32 {

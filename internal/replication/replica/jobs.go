@@ -63,3 +63,5 @@ func (e env) Allowance(class cause.Class, account uint64) float64 {
 	}
 	return share
 }
+
+func (e env) LaneLoad() float64 { return e.r.set.Lane.Load() }

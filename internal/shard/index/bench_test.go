@@ -276,6 +276,7 @@ func (*benchShard) Barrier(_ *shard.Request, done func())                       
 func (*benchShard) Share(_ *shard.Request, work func())                               { work() }
 func (*benchShard) Schedule(_ cause.Class, _ *shard.Request, job func(finish func())) { job(func() {}) }
 func (*benchShard) Hurry()                                                            {}
+func (*benchShard) LaneLoad() float64                                                 { return 0 }
 func (*benchShard) Allowance(cause.Class, uint64) float64                             { return 1 }
 
 func (*benchShard) Causes() *cause.Counter { return nil }

@@ -231,6 +231,43 @@ func TestAMuchReadValueHasRelaysForAsLongAsThatLasts(t *testing.T) {
 	s.expect(read(nil, 1200) == 3, "a much-read value has too few relays")
 	s.expect(read(relay, 800) == 2, "the queries that a relay stands for are not counted")
 	s.expect(read(relay, 300) == 0, "a value that has cooled still has relays")
+
+	own := orders.bucket(doc(`"merchant":1`), 0)
+	own.Load = 0.7
+	s.expect(read(nil, 200) == 0, "a busy lane has relays for a value that it hardly feels")
+	s.expect(read(nil, 300) == 1, "a busy lane has no relay")
+	own.Load = 0.4
+	s.expect(read(relay, 300) == 1, "the relay has ended because it helped")
+	own.Load = 0.2
+	s.expect(read(relay, 300) == 0, "an idle lane still has a relay")
+}
+
+func TestARelayAsksASlowShardLessOften(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	ids, relay := s.openMany(3), orders.bucket(doc(`"merchant":1`), 1)
+	answers := s.Hold(answered(relayed))
+	var pages []*call
+	for range 200 {
+		pages = append(pages, orders.queryAt(relay, &api.QueryRequest{}))
+		s.Run(250 * time.Microsecond)
+	}
+	s.expect(answers.Count() >= 5 && answers.Count() <= 7, "%d calls in 50 ms", answers.Count())
+	answers.Release()
+	for _, page := range pages {
+		page.shows(ids...)
+	}
+}
+
+func TestAValueThatIsReadMoreThanWrittenIsNotSpreadWhileItsShardKeepsUp(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.indexOptions.HotRate = 150 })
+	orders := s.ready(fourShards())
+	s.flood(300, 5*time.Second, func() {
+		for range 100 {
+			orders.query(&api.QueryRequest{Limit: 1})
+		}
+	})
+	s.expect(len(orders.spreads()) == 0, "the value was spread")
 }
 
 func TestARelayNeedsNoLeader(t *testing.T) {

@@ -54,3 +54,5 @@ func (e *env) Allowance(class cause.Class, _ uint64) float64 {
 	}
 	return 1
 }
+
+func (e *env) LaneLoad() float64 { return e.Load }

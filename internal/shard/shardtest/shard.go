@@ -36,6 +36,8 @@ type Shard struct {
 	MajorityGivenUp bool
 	// NoClients says that its lane has none, where it usually counts as having some.
 	NoClients bool
+	// Load is that of its lane.
+	Load float64
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
 	// Busy is how long a request's work waits for its turn on the lane.

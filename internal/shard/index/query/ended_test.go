@@ -34,7 +34,7 @@ func (still) Adopt(*shard.Request)        {}
 func TestACoalescedPageKeepsNoRequestsThatHaveEnded(t *testing.T) {
 	ended, open := endedAndOpen()
 	all := []asker{{Request: ended}, {Request: open}}
-	windows{"q": all}.open(still{}, "q", time.Millisecond, func(merged *shard.Request, _ plan, _ int) { merged.Abandoned() })
+	serveTogether(still{}, all, func(merged *shard.Request, _ plan, _ int) { merged.Abandoned() }, func() {})
 	if all[0].Request != open || all[1].Request != nil {
 		t.Errorf("it keeps %v", all)
 	}

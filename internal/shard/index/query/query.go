@@ -108,7 +108,9 @@ type Server struct {
 	hotspots Hotspots
 	options  Options
 
-	windows  windows
+	windows windows
+	// relays is how many the value has whose page was last relayed here.
+	relays   uint32
 	large    map[uint64]*largeScans // by account
 	unleased unleasedScans
 	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
@@ -250,7 +252,8 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	width := s.entries.Width(p.Value)
 	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks
 	// A total needs all of its own time, which a shared page may not have.
-	if p.Total || !strained && (width == 1 || len(p.positions) > 0) {
+	// Queries with tokens share one only if they must, since each then waits for the others' writes.
+	if p.Total || !strained && (width == 1 || len(p.positions) > 0 && s.hotspots.Relays(p.Value) == 0) {
 		s.servePage(req, q, p)
 		return
 	}

@@ -205,6 +205,7 @@ func (t *term) watchSecond() {
 func (t *term) sendHeld() {
 	if th := &t.thrift; th.held > 0 {
 		t.sendEntries(th.heldFrom, th.held)
+		t.r.set.Counters.HeldEntries.Add(uint64(th.held - 1))
 		th.held, th.heldBytes = 0, 0
 	}
 }

@@ -233,6 +233,7 @@ func TestAMuchReadValueHasRelaysForAsLongAsThatLasts(t *testing.T) {
 	s.expect(read(relay, 300) == 0, "a value that has cooled still has relays")
 
 	own := orders.bucket(doc(`"merchant":1`), 0)
+	read(nil, 200)
 	own.Load = 0.7
 	s.expect(read(nil, 200) == 0, "a busy lane has relays for a value that it hardly feels")
 	s.expect(read(nil, 300) == 1, "a busy lane has no relay")

@@ -6,7 +6,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-# What a lane pays, in microseconds. These were fitted to runs in real time; journal/scale/slow-clocks.md has how.
+# What a lane pays, in microseconds. These were fitted to runs in real time; journal/speed/slow-clocks.md has how.
 PAGE, MESSAGE, SOCKET_CALL, CYCLE = 5.8, 4.2, 6.9, 11.5
 MOST_CYCLES = 2000  # a second, which a full loop makes
 

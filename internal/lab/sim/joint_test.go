@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -52,12 +53,10 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 			}
 			load.startClients()
 			var zone []*machine
+			// The catalog must hear of the newcomer and of the drain between two of its ticks. Otherwise it
+			// evens out the load with other machines' replicas, and some shards get two in that zone.
+			w.sleep(shard.TickInterval - w.now%shard.TickInterval + 5*time.Millisecond)
 			w.atStepOfMove(id, from, step, func(to *machine) {
-				// To even out the load, the catalog may have begun to move another of the replicas before it heard of the drain.
-				leaving := slices.DeleteFunc(slices.Clone(w.view.Shard(id).Members), func(m *api.Member) bool { return !m.Leaving })
-				if len(leaving) == 1 {
-					from = w.homes[leaving[0].Node]
-				}
 				zone = []*machine{from, to}
 				from.crash(true)
 				to.crash(true)

@@ -50,13 +50,17 @@ func (p *process) Send(node api.NodeID, frame []byte, patience time.Duration) {
 		p.outboxes[node] = &outbox{}
 	}
 	o := p.outboxes[node]
-	o.frames = append(o.frames, frame...)
 	flush := func() {
 		if frames := o.frames; len(frames) > 0 {
 			o.frames, o.sentAt = nil, p.now
 			p.transmit(node, frames)
 		}
 	}
+	// The frames that leave together are joined into one, but a detour is taken only as a frame by itself.
+	if len(o.frames) > 0 && detourIn(frame) != nil {
+		flush()
+	}
+	o.frames = append(o.frames, frame...)
 	if wait := o.sentAt + patience - p.now; wait > 0 {
 		p.later(wait, flush)
 	} else {
@@ -104,16 +108,23 @@ func (p *process) transmit(node api.NodeID, frame []byte) {
 
 // detoursRoundCut reports whether a frame is a detour between two machines that are cut apart.
 func (p *process) detoursRoundCut(data []byte) bool {
-	var frame wire.Frame
-	if !slices.ContainsFunc(p.machines, (*machine).hasCut) || frame.UnmarshalVTUnsafe(data) != nil || len(frame.Envelopes) != 1 {
+	if !slices.ContainsFunc(p.machines, (*machine).hasCut) {
 		return false
 	}
-	path := frame.Envelopes[0].GetDetour().GetPath()
+	path := detourIn(data).GetPath()
 	if path == nil {
 		return false
 	}
 	from, to := p.homes[path[0]], p.homes[path[len(path)-1]]
 	return from != nil && to != nil && from.links[to.number].cut > 0
+}
+
+func detourIn(data []byte) *wire.Detour {
+	var frame wire.Frame
+	if frame.UnmarshalVTUnsafe(data) != nil || len(frame.Envelopes) != 1 {
+		return nil
+	}
+	return frame.Envelopes[0].GetDetour()
 }
 
 func (m *machine) hasCut() bool {

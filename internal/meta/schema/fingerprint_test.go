@@ -62,7 +62,7 @@ func TestAFingerprintCoversEveryFieldThatSaysWhatAWriteDoes(t *testing.T) {
 }
 
 func coversEveryField[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest) Sum) {
-	without := []protoreflect.Name{"table", "request_id", "retry", "stamped", "return_record", "return_old", "return_on_failure"}
+	without := []protoreflect.Name{"table", "request_id", "retry", "stamped", "follower", "return_record", "return_old", "return_on_failure"}
 	w := &api.WriteRequest{}
 	var vary func(m protoreflect.Message, depth int)
 	vary = func(m protoreflect.Message, depth int) {
@@ -85,7 +85,7 @@ func coversEveryField[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest
 			default:
 				v = protoreflect.ValueOf(map[protoreflect.Kind]any{
 					protoreflect.BoolKind: true, protoreflect.StringKind: "a", protoreflect.EnumKind: protoreflect.EnumNumber(1),
-					protoreflect.Uint32Kind: uint32(0), protoreflect.Uint64Kind: uint64(1),
+					protoreflect.Uint32Kind: uint32(0), protoreflect.Uint64Kind: uint64(1), protoreflect.Fixed64Kind: uint64(1),
 				}[field.Kind()])
 			}
 			if field.IsList() {

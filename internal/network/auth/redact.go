@@ -9,7 +9,7 @@ import (
 
 // Redact returns what the caller may see of a delta: the nodes, which it routes by, and
 // the tables that it may see, with their shards. Only *:admin sees API keys, and nobody
-// their hashes. The view is the node's, which may be older or newer than the delta.
+// but a backup sees their hashes. The view is the node's, which may be older or newer than the delta.
 //
 // It lists what may pass, so a field that is added to Delta stays hidden until it is named here.
 // A key's grants never change and neither does a table's name, so the deltas that one

@@ -257,7 +257,7 @@ func (m *machine) prefetchPage(req *shard.Request) func(kv.Reader) {
 		rows, size = maxExaminedRows, maxExaminedBytes
 	}
 	return func(r kv.Reader) {
-		examined := 0
+		rows, size, examined := rows, size, 0
 		o.scanRows(r, p, func(key, row []byte) bool {
 			if o.local {
 				row = r.Get(append([]byte{recordPrefix}, o.RecordKey(key)...))

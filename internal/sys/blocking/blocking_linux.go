@@ -14,18 +14,24 @@ import (
 // Sleep can last well under a millisecond, which the runtime's timers cannot. A signal may end it early.
 func Sleep(d time.Duration) { nanosleep(new(syscall.NsecToTimespec(int64(d)))) }
 
+// TryReadAt fills a buffer from the page cache, or else reports whether the disk has been set to work on what that lacks.
+// A read that has failed, or that has met the end of the file, may look like one that is being fetched.
+func TryReadAt(fd uintptr, into []byte, offset int64) (filled, fetching bool) {
+	n, err := unix.Preadv2(int(fd), [][]byte{into}, offset, unix.RWF_NOWAIT)
+	return n == len(into), err == unix.EAGAIN || err == nil && n < len(into)
+}
+
 // ReadAt reports whether it has filled a buffer from a file. It keeps its processor if the page cache has the bytes.
 // It returns false for a failure, for the end of the file, and on a file system that cannot say what is cached.
 // The caller should then make an ordinary read. If it has to go to the disk, it has so many bytes fetched beyond these.
 func ReadAt(fd uintptr, into []byte, offset, ahead int64) bool {
-	n, err := unix.Preadv2(int(fd), [][]byte{into}, offset, unix.RWF_NOWAIT)
-	if err == unix.EAGAIN || err == nil && n < len(into) {
-		if ahead > 0 {
-			_ = unix.Fadvise(int(fd), offset+int64(len(into)), ahead, unix.FADV_WILLNEED) // It is only a hint.
-		}
-		n = pread(fd, into, offset)
+	if filled, fetching := TryReadAt(fd, into, offset); !fetching {
+		return filled
 	}
-	return n == len(into)
+	if ahead > 0 {
+		_ = unix.Fadvise(int(fd), offset+int64(len(into)), ahead, unix.FADV_WILLNEED) // It is only a hint.
+	}
+	return pread(fd, into, offset) == len(into)
 }
 
 // A Signal wakes one goroutine, which waits on a thread of its own. It remembers one Send.

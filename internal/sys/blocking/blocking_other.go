@@ -7,6 +7,9 @@ import "time"
 // Sleep is an ordinary sleep here.
 func Sleep(d time.Duration) { time.Sleep(d) }
 
+// TryReadAt never succeeds here.
+func TryReadAt(uintptr, []byte, int64) (filled, fetching bool) { return false, false }
+
 // ReadAt leaves every read to its caller here.
 func ReadAt(uintptr, []byte, int64, int64) bool { return false }
 

@@ -17,7 +17,7 @@ import (
 type class struct {
 	// turnTime is what its requests may take at once, before accounts take turns.
 	turnTime time.Duration
-	// readsAtOnce of its requests may be reading from the disk. Each takes a thread.
+	// readsAtOnce of its requests may be waiting for the disk.
 	readsAtOnce int
 	// usual returns its share while nothing is short. It gets the least while the lane is behind.
 	usual func(l *Lane, account uint64) float64

@@ -80,9 +80,10 @@ func (s *State) Scan(lo, hi []byte, descending bool, visit func(Entry) bool) {
 func PrefetchScan(lo, hi []byte, descending bool, rows int) func(kv.Reader) {
 	lo, hi = entryRange(lo, hi)
 	return func(r kv.Reader) {
+		left := rows
 		r.Scan(lo, hi, descending, func(_, _ []byte) bool {
-			rows--
-			return rows > 0
+			left--
+			return left > 0
 		})
 	}
 }

@@ -102,9 +102,10 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			l := newLayers(t, seed, vfs.NewMem(), func(c *resident.Config) {
-				if seed == 4 {
+				switch seed {
+				case 4:
 					c.MaxBytes = 32 << 10
-				} else if seed == 5 {
+				case 5:
 					c.MaxFiles = 6
 				}
 			})

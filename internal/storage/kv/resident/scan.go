@@ -83,7 +83,7 @@ func (s *Scanner) findLevels() bool {
 			return false
 		}
 		if len(parts) > 0 {
-			s.heads = append(s.heads, head{openBlock: s.reading.block(len(s.heads)), parts: parts})
+			s.heads = append(s.heads, head{openBlock: s.block(len(s.heads)), parts: parts})
 		}
 	}
 	return true

@@ -269,7 +269,7 @@ func (c *Cluster) hangUp() {
 }
 
 func (c *Cluster) prepare(ctx context.Context) error {
-	c.shop = quillmart.Shop{Cluster: c.client, Opened: time.Now()}
+	c.shop = quillmart.Shop{Cluster: c.client, UUIDs: c.Size.UUIDs, Opened: time.Now()}
 	if !c.Loaded {
 		if err := c.create(ctx); err != nil {
 			return err
@@ -299,7 +299,7 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	secure := c.web.Transport.(*http.Transport).TLSClientConfig
 	webs := c.newHTTPClusters(secure)
 	for i, other := range c.others {
-		shop := quillmart.Shop{Cluster: suspending{other}}
+		shop := quillmart.Shop{Cluster: suspending{other}, UUIDs: c.Size.UUIDs}
 		web := webs[i%len(webs)]
 		if web.Cluster = other; c.DynamoDB {
 			shop.Cluster = dynamoCluster{web}

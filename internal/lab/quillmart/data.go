@@ -32,6 +32,7 @@ type Order struct {
 	Merchant  int64
 	Buyer     int64
 	Open      bool
+	UUID      bool  // its key is one
 	CreatedAt int64 // microseconds since 1970
 	Total     int64 // cents
 	Note      string
@@ -55,6 +56,8 @@ type Size struct {
 	AccountSkew  float64 `json:"account_skew"`
 	// RecordBytes is the length of an account's profile, and of an order's note.
 	RecordBytes int `json:"record_bytes"`
+	// UUIDs gives the orders random keys in Ledgerline (uuid.go).
+	UUIDs bool `json:"uuids,omitempty"`
 }
 
 // OneMachine is the size for benchmarks on one machine.
@@ -117,7 +120,7 @@ func (d *Data) Order(id int64) Order {
 func (d *Data) NewOrder(id, merchant int64) Order {
 	h := d.hash(id, 2)
 	order := Order{
-		ID: id, Merchant: merchant, Open: true, CreatedAt: id,
+		ID: id, Merchant: merchant, Open: true, UUID: d.UUIDs, CreatedAt: id,
 		Buyer: 1 + int64((h>>16)%uint64(d.Accounts)),
 		Total: 100 + int64(h&0xffff),
 		Note:  d.Filler(h >> 32),
@@ -145,9 +148,12 @@ func (d *Data) Filler(random uint64) string {
 	return d.letters[random%letterBytes:][:d.RecordBytes]
 }
 
-// hash is the finalizer of SplitMix64.
 func (d *Data) hash(id int64, purpose uint64) uint64 {
-	x := d.Seed + (uint64(id)*4+purpose)*0x9e3779b97f4a7c15
+	return scramble(d.Seed + (uint64(id)*4+purpose)*0x9e3779b97f4a7c15)
+}
+
+// scramble is the finalizer of SplitMix64.
+func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31

@@ -139,7 +139,7 @@ func (r restorer) ownRecords(table *api.Table, from, to int64, doc func(id int64
 	parallel.For(len(steps), func(step int) {
 		fields, first := make(record.Doc, 0, 32), from+int64(step)*idsInStep
 		for id := first; id < min(first+idsInStep, to); id++ {
-			key, _ := schema.Key(table, fields.With("id", record.Int(id))) // Any integer is a key.
+			key, _ := schema.Key(table, fields.With("id", orderKey(id, r.data.UUIDs && table.Name == Orders))) // Any integer or text is a key.
 			if hash := schema.RecordHash(table, key); span.First <= hash && hash <= span.Last {
 				steps[step] = append(steps[step], doc(id))
 			}

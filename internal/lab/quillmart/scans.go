@@ -68,7 +68,7 @@ func (s Shop) eachRow(ctx context.Context, query *api.QueryRequest, since time.T
 
 // Order returns an order as the table has it, or one with id 0.
 func (s Shop) Order(ctx context.Context, id int64) (found Order, err error) {
-	err = s.eachRow(ctx, &api.QueryRequest{Table: Orders, Match: intDoc("id", id)}, time.Time{}, func(o Order) { found = o })
+	err = s.eachRow(ctx, &api.QueryRequest{Table: Orders, Match: record.Doc(nil).With("id", orderKey(id, s.UUIDs))}, time.Time{}, func(o Order) { found = o })
 	return found, err
 }
 

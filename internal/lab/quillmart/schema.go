@@ -163,11 +163,11 @@ func (a Account) appendTo(doc record.Doc) record.Doc {
 }
 
 // Doc returns the order as a record.
-func (o Order) Doc() record.Doc { return o.appendTo(make(record.Doc, 0, 152+len(o.Note))) }
+func (o Order) Doc() record.Doc { return o.appendTo(make(record.Doc, 0, 184+len(o.Note))) }
 
 func (o Order) appendTo(doc record.Doc) record.Doc {
 	return doc.
-		With("id", record.Int(o.ID)).
+		With("id", orderKey(o.ID, o.UUID)).
 		With("merchant_id", record.Int(o.Merchant)).
 		With("buyer_id", record.Int(o.Buyer)).
 		With("status", record.Text(o.Status())).
@@ -203,7 +203,7 @@ func parseOrder(doc record.Doc) (o Order) {
 	for name, value := range doc.All() {
 		switch string(name) {
 		case "id":
-			o.ID, _ = value.Int()
+			o.ID, o.UUID = orderID(value)
 		case "merchant_id":
 			o.Merchant, _ = value.Int()
 		case "buyer_id":

@@ -43,6 +43,8 @@ type Cluster interface {
 
 // Shop is Quillmart's application, written for Ledgerline.
 type Shop struct {
+	// UUIDs is that of the shop's Size.
+	UUIDs   bool
 	Cluster Cluster
 	// Opened, unless zero, is a time whose writes EachListed must see. It reads a page again that may be older.
 	Opened time.Time
@@ -62,13 +64,13 @@ func (s Shop) SignUp(ctx context.Context, a Account) error { return s.PutAccount
 
 // ChangeEmail gives an account another email. It fails with DUPLICATE if that is taken.
 func (s Shop) ChangeEmail(ctx context.Context, a Account, to string) error {
-	_, err := s.update(ctx, Accounts, a.ID, "email", to)
+	_, err := s.update(ctx, Accounts, record.Int(a.ID), "email", to)
 	return err
 }
 
 // UpdateAccount stores an account's profile, which no index uses.
 func (s Shop) UpdateAccount(ctx context.Context, a Account) error {
-	_, err := s.update(ctx, Accounts, a.ID, "profile", a.Profile)
+	_, err := s.update(ctx, Accounts, record.Int(a.ID), "profile", a.Profile)
 	return err
 }
 
@@ -95,21 +97,21 @@ func (s Shop) PutOrder(ctx context.Context, o Order) (token string, err error) {
 
 // CloseOrder closes an order.
 func (s Shop) CloseOrder(ctx context.Context, o Order) (token string, err error) {
-	return s.update(ctx, Orders, o.ID, "status", Closed)
+	return s.update(ctx, Orders, orderKey(o.ID, o.UUID), "status", Closed)
 }
 
 // Annotate stores an order's note, which no index uses.
 func (s Shop) Annotate(ctx context.Context, o Order) error {
-	_, err := s.update(ctx, Orders, o.ID, "note", o.Note)
+	_, err := s.update(ctx, Orders, orderKey(o.ID, o.UUID), "note", o.Note)
 	return err
 }
 
-func (s Shop) update(ctx context.Context, table string, id int64, field, text string) (token string, err error) {
+func (s Shop) update(ctx context.Context, table string, id record.Value, field, text string) (token string, err error) {
 	m := takeScratch()
 	defer m.release()
 	m.write = api.WriteRequest{
 		Table: table, Op: api.WriteRequest_UPDATE,
-		Key: m.key.With("id", record.Int(id)), Fields: m.fields.With(field, record.Text(text)),
+		Key: m.key.With("id", id), Fields: m.fields.With(field, record.Text(text)),
 	}
 	reply, err := s.Cluster.Write(ctx, &m.write)
 	return reply.GetToken(), err

@@ -79,6 +79,13 @@ func describeAlter(req *api.AlterRequest) (action, detail string) {
 		}
 		return "create_api_key", fmt.Sprintf("%s (%s): %s, expires %s", key.Name, fingerprint(key.Hash), strings.Join(grants, " "), auth.FormatExpiry(key))
 	}
+	if followed := req.GetFollowKeys(); followed != nil {
+		var keys []string
+		for _, key := range followed.Keys {
+			keys = append(keys, fmt.Sprintf("%s (%s)", key.GetName(), fingerprint(key.GetHash())))
+		}
+		return "follow_keys", strings.Join(keys, ", ")
+	}
 	if spread := req.GetSpread(); spread != nil {
 		return "spread", asJSON(&api.DeclareSpread{Name: spread.Name, Width: spread.Width})
 	}
@@ -172,7 +179,7 @@ func originOf(ctx context.Context) origin {
 	return from
 }
 
-// Audit asks every node, since each has only the entries of the calls that it took.
+// Audit asks every node, since each has only its own entries, and copies of a few others'.
 func (a admin) Audit(ctx context.Context, req *api.AuditRequest) (*api.AuditReply, error) {
 	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
 	if err != nil {

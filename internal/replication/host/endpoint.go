@@ -113,19 +113,22 @@ func (p *endpoint) Peer(node api.NodeID) liveness.Peer {
 func (p *endpoint) Missed(node api.NodeID) { p.host.Missed(node) }
 
 func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) {
-	changed := peer.Down != p.peers[node].Down || peer.Suspect != p.peers[node].Suspect
+	was := p.peers[node]
+	changed := peer.Down != was.Down || peer.Suspect != was.Suspect
 	p.peers[node] = peer
 	if !peer.Watched && !peer.Suspect {
 		delete(p.peers, node)
 	}
-	if changed {
+	if changed || peer.Swamped != was.Swamped {
 		p.caller.HealthChanged(node)
 	}
 	return changed && peer.Down
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
+func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) { p.sendPatiently(node, e, patienceOf(e)) }
+
+func (p *endpoint) sendPatiently(node api.NodeID, e *wire.Envelope, patience time.Duration) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
@@ -139,7 +142,6 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 		d = &batch{node: node}
 		p.batches[node] = d
 	}
-	patience := patienceOf(e)
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
 		d.patience = patience

@@ -102,13 +102,19 @@ type Server struct {
 	env   shard.Replica
 	// MayLack, unless nil, says of which unique values an unconfirmed shard may lack a holder. Otherwise that is all.
 	MayLack func(value []byte) bool
+	// A leader that takes claims sets these too. Granted returns a holder that the state has yet to get. DelaysDenial reports whether
+	// an earlier leader's grants may be missing, and then calls again once they are not.
+	Granted      func(value []byte) (_ state.Holder, found bool)
+	DelaysDenial func(req *shard.Request, again func()) bool
 	// These are nil on a follower.
 	term     shard.Term
 	entries  Entries
 	hotspots Hotspots
 	options  Options
 
-	windows  windows
+	windows windows
+	// relays is how many the value has whose page was last relayed here.
+	relays   uint32
 	large    map[uint64]*largeScans // by account
 	unleased unleasedScans
 	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
@@ -121,6 +127,8 @@ type Server struct {
 	spareRows  []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
+	// lacksGrants says that it may lack a holder of any value then, since a claim may have been granted early.
+	lacksGrants bool
 }
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.
@@ -250,7 +258,8 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	width := s.entries.Width(p.Value)
 	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks
 	// A total needs all of its own time, which a shared page may not have.
-	if p.Total || !strained && (width == 1 || len(p.positions) > 0) {
+	// Queries with tokens share one only if they must, since each then waits for the others' writes.
+	if p.Total || !strained && (width == 1 || len(p.positions) > 0 && s.hotspots.Relays(p.Value) == 0) {
 		s.servePage(req, q, p)
 		return
 	}

@@ -65,6 +65,8 @@ func rootCommand() *cobra.Command {
 		indexCommand(),
 		backupCommand(),
 		restoreCommand(),
+		promoteCommand(),
+		demoteCommand(),
 		replicasCommand(),
 		drainCommand(),
 		rollCommand(),
@@ -72,7 +74,7 @@ func rootCommand() *cobra.Command {
 		giveUpCommand(),
 		partialTransactionsCommand(),
 		apiKeyCommand(),
-		auditLogCommand(),
+		auditLogCommand(), settingsCommand(),
 	)
 	addGroup(root, "Read and write records:",
 		getCommand(),

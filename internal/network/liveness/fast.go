@@ -13,7 +13,7 @@ import (
 // away from a node that is merely starved:
 //
 //   - One that is behind with its work sends heartbeats as usual.
-//   - The timeout is at least twice the longest gap that was lately seen.
+//   - The timeout is at least twice the longest gap that was lately seen in its heartbeats.
 //   - A peer is missed only at a second look, since this node may have stood still too, with the heartbeat in its socket.
 
 const (
@@ -66,12 +66,12 @@ func (m *Monitor) Reported(node api.NodeID, now time.Duration) {
 	}
 }
 
-func (m *Monitor) noteGap(gap, now time.Duration) {
-	m.longestGap, m.longestGapAt = max(m.recentGap(now), min(gap, m.silence)), now
+func (p *watched) noteGap(gap, now time.Duration) {
+	p.longestGap, p.longestGapAt = max(p.recentGap(now), gap), now
 }
 
-func (m *Monitor) recentGap(now time.Duration) time.Duration {
-	return time.Duration(float64(m.longestGap) * math.Exp2(-float64(now-m.longestGapAt)/float64(gapHalfLife)))
+func (p *watched) recentGap(now time.Duration) time.Duration {
+	return time.Duration(float64(p.longestGap) * math.Exp2(-float64(now-p.longestGapAt)/float64(gapHalfLife)))
 }
 
 // silenceTimeout returns how long a peer may be unheard.
@@ -82,5 +82,5 @@ func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
 	if now < p.reportedUntil {
 		return m.silence / fastSilenceOneIn
 	}
-	return min(max(m.silence/fastSilenceOneIn, 2*m.recentGap(now)), m.silence)
+	return min(max(m.silence/fastSilenceOneIn, 2*p.recentGap(now)), m.silence)
 }

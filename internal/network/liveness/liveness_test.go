@@ -212,3 +212,16 @@ func TestASecondOpinionEndsThePatienceThatGapsHaveEarned(t *testing.T) {
 		t.Error("a silent peer that another has missed is not down")
 	}
 }
+
+func TestOnePeersStallDoesNotDelayTheFailoverFromAnother(t *testing.T) {
+	n, beat := newNode(), &wire.PeerHeartbeat{Run: 1, Fast: true, Hearing: true}
+	n.Heard(3, beat, n.now)
+	for end := n.now + 3*Interval; n.now < end; n.now += FastInterval {
+		n.Heard(2, beat, n.now)
+		n.Tick(n.now)
+	}
+	n.Heard(3, beat, n.now)
+	if n.live(Interval, nil); !n.peers[2].Down || n.peers[3].Down {
+		t.Errorf("the steady peer is down: %v, and the one that has stalled: %v", n.peers[2].Down, n.peers[3].Down)
+	}
+}

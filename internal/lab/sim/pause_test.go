@@ -89,3 +89,32 @@ func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
 		t.Errorf("%v after the change, the new email gets %v", behind, page)
 	}
 }
+
+// An index's leader begins its leases when one follower has answered a little sooner than the other. That one then stalls.
+func TestLookupsWaitForNoFollowerMerelyBecauseItsClockWasReadFirst(t *testing.T) {
+	t.Parallel()
+	w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.networkDelay = 100 * time.Microsecond })}
+	w.load = newWorkload(w.world)
+	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 1}}
+	w.operator.alter(&api.AlterRequest{Change: create}, func() { w.load.createIndex(w.load.byEmail) })
+	w.await("the table", func() bool { return w.altering == 0 })
+	w.rest()
+	w.table = w.view.TableNamed(users)
+	w.sleep(5 * time.Minute) // The index rests, and reads no clocks.
+	leader := w.truths[w.table.Indexes[0].Ranges[0].Shard].leader()
+	followers, c := w.othersThan(leader.machine), w.newClient("reader")
+	c.first = leader.node
+	logIn := func(late *machine, by time.Duration) time.Duration {
+		began, took := w.now, time.Duration(0)
+		late.links[leader.machine.number].busyUntil = began + by
+		query := &api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": "nobody"}.Encode()}
+		c.query(query, func(*api.QueryReply) { took = w.now - began })
+		w.await("the login", func() bool { return took > 0 })
+		return took
+	}
+	logIn(followers[0], 6*time.Millisecond)
+	w.sleep(500 * time.Millisecond)
+	if took := logIn(followers[1], 200*time.Millisecond); took > 50*time.Millisecond {
+		t.Errorf("a login took %v", took)
+	}
+}

@@ -112,6 +112,14 @@ func (c *Clocks) Steady(node api.NodeID, now time.Duration) bool {
 	return p.fresh(now) && now >= p.missedUntil
 }
 
+// Awaited reports whether a node lacks only an answer to be Steady.
+func (c *Clocks) Awaited(node api.NodeID, now time.Duration) bool {
+	if p := c.peer(node); p != nil {
+		return !p.fresh(now) && now >= p.missedUntil
+	}
+	return !c.InUse(now)
+}
+
 // InUse reports whether anything has lately begun to be timed.
 func (c *Clocks) InUse(now time.Duration) bool { return now < c.usedUntil }
 

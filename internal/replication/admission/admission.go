@@ -114,7 +114,7 @@ func (d *demand) allow(quota, backlog float64) {
 	d.refused.Store(int32(whole * min(max(d.offered-quota, 0)/max(d.offered, 1), 1)))
 }
 
-// ExpectBurst says that a peer has gone down. The requests that have waited for its shards will come all at once,
+// ExpectBurst says that a peer has gone down or turned sick. The requests that have waited for its shards will come all at once,
 // beside the work of the elections. That queue ends by itself, so a lane that was keeping up refuses nothing for it.
 func (c *Controller) ExpectBurst(now time.Duration) {
 	if now >= c.nextBurst {

@@ -16,6 +16,9 @@ import (
 // maxOutsiders is how many of those it asks. One answer is enough, and the other node may hang.
 const maxOutsiders = 2
 
+// otherClocksWait is the most that a lease is put off for a follower's clock, once a majority's have been read.
+const otherClocksWait = 10 * time.Millisecond
+
 type clocks struct {
 	peerclock.Clocks
 	// These are as of the last round. alone says that the leader was a majority by itself, and local
@@ -34,10 +37,25 @@ func (t *term) AwaitClocks(done func()) {
 	// A leader that has needed no other clocks has no rounds while it rests, and its cluster may have grown meanwhile.
 	outgrown := t.clocks.local && !t.isLocal()
 	if !t.asksForClocks() || !outgrown && t.suffice(fresh) {
-		done()
+		t.awaitOtherClocks(now+otherClocksWait, done)
 	} else {
-		t.afterRound(done)
+		t.afterRound(func() { t.awaitOtherClocks(t.Now()+otherClocksWait, done) })
 	}
+}
+
+// awaitOtherClocks waits a moment for the followers that are well, and have yet to answer. A lease that began without
+// one's clock would have every barrier go by the others for as long as it lasts, however slow those are.
+func (t *term) awaitOtherClocks(until time.Duration, done func()) {
+	now := t.Now()
+	awaited := func(v *api.Member) bool {
+		peer := t.r.set.Peer(v.Node)
+		return v.Replica != t.r.id && t.clocks.Awaited(v.Node, now) && !peer.Down && !peer.Sick
+	}
+	if now >= until || !t.asksForClocks() || !slices.ContainsFunc(t.r.voters(), awaited) {
+		done()
+		return
+	}
+	t.After(otherClocksWait/10, func() { t.awaitOtherClocks(until, done) })
 }
 
 func (t *term) ReadClocks() *peerclock.Readings {

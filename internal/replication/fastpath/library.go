@@ -22,6 +22,14 @@ func (n *Node) BasicStatus() raft.BasicStatus {
 	return status
 }
 
+// Transferee returns the replica to which a leader is handing over, or 0. Every tick asks, and BasicStatus allocates.
+func (n *Node) Transferee() uint64 {
+	if n.Fast() { // A hand-over leaves the fast path.
+		return 0
+	}
+	return n.library.BasicStatus().LeadTransferee
+}
+
 // WithProgress is that of raft.RawNode.
 func (n *Node) WithProgress(visit func(id uint64, kind raft.ProgressType, p tracker.Progress)) {
 	n.library.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {

@@ -40,14 +40,20 @@ type part struct {
 func (h *Host) newDelivery(from api.NodeID) *delivery {
 	d, ok := h.deliveries.Get().(*delivery)
 	if !ok {
-		d = &delivery{host: h, parts: make([]part, 2*len(h.endpoints))}
-		for i := range d.parts {
-			d.parts[i] = part{to: h.endpoints[i/2], urgent: i%2 == 1, take: func() { d.take(&d.parts[i]) }}
-		}
+		d = h.makeDelivery()
 	}
 	h.deliveriesInUse.Add(1)
 	d.from = from
 	d.holders.Store(1)
+	return d
+}
+
+// makeDelivery is apart, since a variable that its closures captured would be allocated for every frame.
+func (h *Host) makeDelivery() *delivery {
+	d := &delivery{host: h, parts: make([]part, 2*len(h.endpoints))}
+	for i := range d.parts {
+		d.parts[i] = part{to: h.endpoints[i/2], urgent: i%2 == 1, take: func() { d.take(&d.parts[i]) }}
+	}
 	return d
 }
 

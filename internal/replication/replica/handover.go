@@ -74,7 +74,7 @@ func (t *term) steer(now time.Duration, s leadership.Shard, successors iter.Seq[
 		placed = placed && !s.MustLeave && !s.Sick && v.Node != plan.GetPreferredLeader()
 	}
 	set.candidates = s.Voters
-	if now >= t.handOverAt && r.raft.BasicStatus().LeadTransferee == 0 {
+	if now >= t.handOverAt && r.raft.Transferee() == 0 {
 		to, why := set.policy.Choose(s, now)
 		t.handOver(now, to, why)
 	}

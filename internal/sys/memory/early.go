@@ -12,6 +12,20 @@ import (
 // That takes a loop away from its requests just when they are many. A collection that begins a second sooner is
 // done by the background workers alone, and so is its sweep. journal/speed/long-runs.md has the measurements.
 
+// A write waits for several nodes, and so for a collection on any of them. If they all collect at once, far fewer writes meet one.
+// So a node collects at round times of day: at each multiple of the longest period for which its heap has room. Nodes with
+// about the same load choose the same, and a wrong clock only loses that. journal/speed/collections.md has the measurements.
+var periods = []time.Duration{60 * time.Second, 30 * time.Second, 20 * time.Second, 15 * time.Second, 10 * time.Second, roundTime}
+
+const (
+	// roundTime divides every period.
+	roundTime = 5 * time.Second
+	// A period's garbage may take so much of the room. The rest is for a rate that varies, and for beginning early.
+	plannedPercent = 85
+	// The rate of allocation is averaged over about so many looks.
+	rateLooks = 8
+)
+
 const (
 	lookInterval = 500 * time.Millisecond
 	// A collection begins when the heap would reach its goal within so many looks.
@@ -34,8 +48,22 @@ func (h heap) collectionDue(before heap) bool {
 	return h.collections == before.collections && soon <= halfRoom && h.size+soon >= h.goal-halfRoom/8
 }
 
-// CollectEarly begins collections a little before the runtime would, until the context ends.
+// dueAt reports whether to collect at a round time, given the bytes that are allocated in a second.
+// That is so if the time is a multiple of the heap's period, and the heap would not last until the next.
+func (h heap) dueAt(at time.Time, rate float64) bool {
+	room := (h.goal - h.live) * plannedPercent / 100
+	for _, period := range periods {
+		if garbage := int64(rate * period.Seconds()); garbage <= room {
+			used := h.size - h.live
+			return at.Truncate(period).Equal(at) && used+garbage > room && used > room/4
+		}
+	}
+	return false
+}
+
+// CollectEarly begins collections before the runtime would, until the context ends.
 func CollectEarly(ctx context.Context) {
+	rate, lookedAt := 0.0, time.Now()
 	for before := lookAtHeap(); ; {
 		select {
 		case <-ctx.Done():
@@ -43,7 +71,14 @@ func CollectEarly(ctx context.Context) {
 		case <-beat.Next(lookInterval):
 		}
 		now := lookAtHeap()
-		if now.collectionDue(before) {
+		rate += (float64(now.allocated-before.allocated)/time.Since(lookedAt).Seconds() - rate) / rateLooks
+		lookedAt = time.Now()
+		at := lookedAt.Truncate(roundTime).Add(roundTime)
+		switch wait := time.Until(at); {
+		case wait <= lookInterval && now.collections == before.collections && now.dueAt(at, rate):
+			time.Sleep(wait)
+			runtime.GC()
+		case now.collectionDue(before):
 			runtime.GC()
 		}
 		before = now

@@ -20,10 +20,10 @@ const MinMemory = 64 << 20
 const (
 	growthPercent = 50
 	maxHeadroom   = 512 << 20
-	// A collection slows a busy node for about a fifth of a second. So the node works towards one in this time,
-	// which keeps them out of the 99th percentile. It takes steps, so that a short burst claims little memory.
-	wantedPeriod = 30 * time.Second
-	stepPercent  = 50
+	// A collection slows a busy node for about a fifth of a second. So the node works towards room for this long, and thus one
+	// in 30 s (early.go), which keeps them out of the 99th percentile. It takes steps, so that a short burst claims little memory.
+	wantedPeriod = 40 * time.Second
+	stepPercent  = 100
 	// Where new pages are dear, a step is no larger than this. It then costs about as much as a collection does, in CPU
 	// and in delayed requests, and so has paid for itself soon. See journal/speed/cache-misses.md.
 	maxDearStep = 256 << 20

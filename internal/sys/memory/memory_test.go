@@ -28,11 +28,11 @@ func TestANodeThatStaysBusyCollectsLessOftenWithinAThirdOfItsMemory(t *testing.T
 	const memory, live, usual = 9 << 30, 256 << 20, 640 << 20
 	c := cycle{memory: memory}.next(time.Now(), 0, live)
 	// In MiB.
-	for _, load := range []struct{ perSecond, growth int64 }{{10, usual >> 20}, {64, 1920}, {1000, 3072}, {10, usual >> 20}} {
+	for _, load := range []struct{ perSecond, growth int64 }{{10, usual >> 20}, {64, 2560}, {1000, 3072}, {10, usual >> 20}} {
 		for range 30 {
 			last := c
 			c = c.next(c.began.Add(time.Duration(c.growth)*time.Second/time.Duration(load.perSecond<<20)), c.allocated+c.growth, live)
-			if c.growth > last.growth*3/2 {
+			if c.growth > last.growth*2 {
 				t.Fatalf("the growth leapt from %d to %d", last.growth, c.growth)
 			}
 		}

@@ -38,6 +38,21 @@ We kept the longer cycles. The priority adds nothing to them, needs a privilege,
 
 **Not tried.** Huge pages for the runtime's own records of spans, which only a hack could find. Reusing the buffers of received frames, which are a sixth of the garbage: too much points into them.
 
+## Collecting together
+
+**They still make the p99.** At 100,000 operations a second, on 32 cores and without a disk (f4eca8c5; void, as the host withheld 12% of the CPU), a sign-up's p99 was 8 to 15 ms in the seconds far from a collection.
+It was 28 to 67 in the five of twenty seconds that had one, and 27 for the run. A mark took 50 to 80 ms. The nodes collected at 8, 15 and 25 s, since the heap's room grew by only half each time.
+
+A mark can hardly be made cheaper. A node with all 380 shards had 177,000 live objects. The write buffers' runs were 19% of them, and no other kind over 5%. The caches hold no pointers.
+Less garbage does not make collections rarer either, until the room reaches its bound. So we changed when they come:
+
+- **The room doubles at each step.** That is two collections fewer on the way to 7 GB. Where pages are dear, the steps are as small as before.
+- **Nodes collect at round times of day,** every 60, 30, 20, 15, 10 or 5 s, whichever their room lasts. A write waits for three nodes or more, and now meets one collection in place of each one's.
+  [An early trial](lookups-first.md) of this gained nothing, but collections then came every 3 s, and even one spike in that time is within the p99.
+- The room is now planned for 40 s, so that 30 fit. A node under a middling load therefore takes a third more of it. The bound of a third of its memory stands.
+
+To have a node announce its collection would waste no room, and would suit uneven loads. It needs a message that reaches every node, so we tried the clock first.
+
 ## The end of a turn
 
 A busy lane's turn takes about as long as a sync, so most syncs end during one. Their acknowledgements used to wait for the next turn, and left at its end. A turn now takes them in before it sends.

@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
-
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
@@ -43,9 +41,6 @@ type conn struct {
 
 	// unread is a part of buffer, and begins with a request.
 	buffer, unread []byte
-	// The parser reads a head from source, and never from the connection.
-	source bytes.Reader
-	parser *bufio.Reader
 	// first is the request at which the connection was taken over.
 	first *http.Request
 	// These are those of the request being served, which is the first `size` unread bytes.
@@ -83,7 +78,7 @@ func (c *conn) adopt(ahead *bufio.Reader) {
 	}
 	read, _ := ahead.Peek(ahead.Buffered())
 	c.unread = slices.Concat(read, c.unread)
-	c.parser, c.movedAt = ahead, time.Time{}
+	c.movedAt = time.Time{}
 }
 
 // secured is how net/http learns that a connection has TLS.
@@ -103,7 +98,6 @@ func (s secured) CloseWrite() error { return s.Conn.(*tls.Conn).CloseWrite() }
 func (c *conn) forHTTP() net.Conn {
 	// Our patience may have run out, and net/http replaces that deadline only if it has a timeout for headers.
 	_ = c.SetReadDeadline(time.Time{})
-	c.parser = nil
 	c.intake.end()
 	if _, ok := c.Conn.(*tls.Conn); ok {
 		return secured{c}
@@ -256,14 +250,10 @@ func (c *conn) parseHead(text []byte) *http.Request {
 	if headerCost(text) > limits.FreeIntake {
 		return nil
 	}
-	c.source.Reset(text)
-	c.parser.Reset(&c.source)
-	r, err := http.ReadRequest(c.parser)
-	if err != nil || c.source.Len()+c.parser.Buffered() > 0 || !c.server.usual(r) || !wellFormed(r) {
-		return nil
+	if r := parsePost(string(text)); r != nil && c.server.usual(r) {
+		return r
 	}
-	r.Body = http.NoBody
-	return r
+	return nil
 }
 
 // usual reports whether a request is a short call, after which the connection stays open.
@@ -271,14 +261,4 @@ func (s *Server) usual(r *http.Request) bool {
 	return r.Method == http.MethodPost && r.ProtoMajor == 1 && r.ProtoMinor == 1 && !r.Close &&
 		r.ContentLength >= 0 && r.ContentLength <= maxBodyBytes && len(r.Header["Expect"]) == 0 &&
 		r.URL.Host == "" && s.isCall(r)
-}
-
-// wellFormed makes the checks that net/http's server adds to its parser's.
-func wellFormed(r *http.Request) bool {
-	for name, values := range r.Header {
-		if !httpguts.ValidHeaderFieldName(name) || slices.ContainsFunc(values, func(v string) bool { return !httpguts.ValidHeaderFieldValue(v) }) {
-			return false
-		}
-	}
-	return r.Host != "" && httpguts.ValidHostHeader(r.Host)
 }

@@ -7,8 +7,8 @@ import (
 )
 
 // A request's head is its first line and its headers. Most clients send the same few heads again and again, which differ
-// in little but the path and the body's length. So a server remembers what net/http's parser made of them. Only the
-// very same bytes find an entry, so there is no second parser that could disagree on where a request ends.
+// in little but the path and the body's length. So a server remembers what it has made of them. Only the very same bytes
+// find an entry.
 
 // These keep the cache within 8 MB.
 const cachedHeads, maxCachedCost = 2048, 2 << 10

@@ -139,6 +139,13 @@ func appendChunk[Body string | []byte](dst []byte, tag byte, body Body) []byte {
 
 // next splits off the first field.
 func (d Doc) next() (name []byte, value Value, rest Doc, ok bool) {
+	// Most fields have a name, and are so short that each of their three lengths takes one byte.
+	if len(d) >= 6 && d[0] == tagItem && d[2] == tagName {
+		end, nameEnd := 2+int(d[1]), 4+int(d[3])
+		if end < 2+0x80 && end <= len(d) && nameEnd+2 <= end && d[nameEnd] == tagValue && nameEnd+2+int(d[nameEnd+1]) == end {
+			return d[4:nameEnd:nameEnd], Value(d[nameEnd+2 : end : end]), d[end:], true
+		}
+	}
 	field, rest, ok := chunk(d, tagItem)
 	if !ok {
 		return nil, nil, nil, false

@@ -8,9 +8,10 @@ import (
 	"io"
 	"strconv"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ledgerline/ledgerline/internal/sys/jsonquote"
 )
 
 // BytesName is how JSON, which has no bytes, spells them: {"$bytes": "base64"}. Check refuses
@@ -175,29 +176,6 @@ func (p parser) scalar(space []byte) (Value, error) {
 	return appendNumber(space, string(text)), nil
 }
 
-// appendQuoted appends a JSON string. Most are printable ASCII, and can be copied as they are.
-func appendQuoted[Text string | []byte](dst []byte, text Text) []byte {
-	var special byte
-	for i := range len(text) {
-		special |= needsCare[text[i]]
-	}
-	if special != 0 {
-		dst, _ = jsontext.AppendQuote(dst, text) // It fails only on what Check refuses.
-		return dst
-	}
-	return append(append(append(dst, '"'), text...), '"')
-}
-
-// needsCare is 1 for each byte that JSON escapes, or that is no ASCII.
-var needsCare = func() (table [256]byte) {
-	for b := range table {
-		if b < ' ' || b == '"' || b == '\\' || b >= utf8.RuneSelf {
-			table[b] = 1
-		}
-	}
-	return table
-}()
-
 // AppendJSON appends the document as a JSON object.
 func (d Doc) AppendJSON(dst []byte) []byte {
 	dst = append(dst, '{')
@@ -206,7 +184,7 @@ func (d Doc) AppendJSON(dst []byte) []byte {
 		if len(dst) > start {
 			dst = append(dst, ',')
 		}
-		dst = v.AppendJSON(append(appendQuoted(dst, name), ':'))
+		dst = v.AppendJSON(append(jsonquote.Append(dst, name), ':'))
 	}
 	return append(dst, '}')
 }
@@ -223,7 +201,7 @@ func (v Value) AppendJSON(dst []byte) []byte {
 	case tagDecimal:
 		return append(dst, v.Raw()...)
 	case tagText:
-		return appendQuoted(dst, v.Raw())
+		return jsonquote.Append(dst, v.Raw())
 	case tagBinary:
 		dst = append(dst, `{"`+BytesName+`":"`...)
 		return append(base64.StdEncoding.AppendEncode(dst, v.Raw()), `"}`...)

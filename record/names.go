@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/ledgerline/ledgerline/internal/sys/jsonquote"
 )
 
 // encoding/json ignores the case of names, and lets the last one win. It would read "EMAIL" in place of the "email" that
@@ -157,9 +159,9 @@ func appendFieldsFor(dst []byte, doc Doc, t reflect.Type) (_ []byte, err error) 
 // appendMember appends a name and its value as JSON, spelled for the field that takes them, which may be nil.
 func appendMember(dst, name []byte, v Value, field *goField) ([]byte, error) {
 	if field == nil {
-		return v.AppendJSON(append(appendQuoted(dst, name), ':')), nil
+		return v.AppendJSON(append(jsonquote.Append(dst, name), ':')), nil
 	}
-	return appendFor(append(appendQuoted(dst, field.name), ':'), v, field.of)
+	return appendFor(append(jsonquote.Append(dst, field.name), ':'), v, field.of)
 }
 
 // fieldFor returns the field that takes one of a document's names, or nil.

@@ -60,11 +60,16 @@ func numberSize(significantDigits int, negative bool) int {
 }
 
 func integerSize(n int64) int {
+	left := uint64(n)
+	if n < 0 {
+		left = -left
+	}
+	for left != 0 && left%10 == 0 {
+		left /= 10
+	}
 	digits := 0
-	for left := n; left != 0; left /= 10 {
-		if digits > 0 || left%10 != 0 {
-			digits++
-		}
+	for power := uint64(1); power <= left; power *= 10 { // It stops at 10^19 at the latest, which fits.
+		digits++
 	}
 	return numberSize(digits, n < 0)
 }

@@ -277,6 +277,9 @@ func (r *placeholders) scope(expressions, legacy []parameter) (*expression.Scope
 // sorted yields a map's entries in order, so that every try of a call means the same, and meets the same error.
 func sorted[V any](m map[string]V) func(yield func(string, V) bool) {
 	return func(yield func(string, V) bool) {
+		if len(m) == 0 {
+			return // Most requests have none of the old parameters, and are spared the iterator's garbage.
+		}
 		for _, key := range slices.Sorted(maps.Keys(m)) {
 			if !yield(key, m[key]) {
 				return

@@ -144,7 +144,11 @@ func decode(r *http.Request, large limits.Turns, into any) error {
 			return err
 		}
 	}
-	large.Do(len(text), func() { err = json.Unmarshal(text, into, strictly) })
+	options := strictly
+	if bytes.IndexByte(text, '[') >= 0 { // The checks of lists slow the decoding of every field.
+		options = strictlyWithLists
+	}
+	large.Do(len(text), func() { err = json.Unmarshal(text, into, options) })
 	return explain(err)
 }
 
@@ -214,9 +218,11 @@ func mayMentionRetry(buffer []byte, rest io.Reader) bool {
 	return true
 }
 
+var strictly = json.RejectUnknownMembers(true)
+
 // A null field is an absent one, but a null in a list must not pass for "".
-var strictly = json.JoinOptions(
-	json.RejectUnknownMembers(true),
+var strictlyWithLists = json.JoinOptions(
+	strictly,
 	json.WithUnmarshalers(json.JoinUnmarshalers(
 		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *string) error {
 			if within, _ := d.StackIndex(d.StackDepth()); within == '[' && d.PeekKind() == 'n' {

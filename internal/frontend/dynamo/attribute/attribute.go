@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/jsonquote"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -284,8 +285,12 @@ func AppendItem(dst []byte, doc record.Doc) []byte {
 
 // AppendValue appends a checked value as an AttributeValue.
 func AppendValue(dst []byte, v record.Value) []byte {
+	kind := v.Kind()
+	if kind == record.KindNumber || kind == record.KindText { // These are most, and are spared the look for a set.
+		return append(appendScalar(append(dst, '{', '"', typeNames[kind][0], '"', ':'), v), '}')
+	}
 	dst = append(append(append(dst, `{"`...), Type(v)...), `":`...)
-	switch kind := v.Kind(); {
+	switch {
 	case kind == record.KindNull:
 		dst = append(dst, "true"...)
 	case kind == record.KindBool:
@@ -322,8 +327,7 @@ func appendScalar(dst []byte, v record.Value) []byte {
 
 // AppendString appends a JSON string. Bytes that are not UTF-8 are replaced.
 func AppendString[Text string | []byte](dst []byte, text Text) []byte {
-	dst, _ = jsontext.AppendQuote(dst, text)
-	return dst
+	return jsonquote.Append(dst, text)
 }
 
 // Separate appends a comma, unless an object or a list has just begun.

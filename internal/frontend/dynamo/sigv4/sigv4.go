@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,8 +58,24 @@ func Parse(header string) (s Signature, _ error) {
 
 // SignedAt returns when a request says that it was signed.
 func SignedAt(r *http.Request) (time.Time, error) {
-	return time.Parse(timeLayout, r.Header.Get(dateHeader))
+	text := r.Header.Get(dateHeader)
+	if last := lastDate.Load(); last != nil && last.text == text {
+		return last.time, nil
+	}
+	at, err := time.Parse(timeLayout, text)
+	if err == nil {
+		lastDate.Store(&date{text, at})
+	}
+	return at, err
 }
+
+type date struct {
+	text string
+	time time.Time
+}
+
+// lastDate is the last that was parsed. Most requests of one second have the same.
+var lastDate atomic.Pointer[date]
 
 // CheckTime returns nil if a request says that it was signed within some time of now.
 func CheckTime(r *http.Request, now time.Time, within time.Duration) error {

@@ -58,7 +58,11 @@ func New(cfg Config) *Gateway {
 		ReadCatalog: node.readCatalog, NoteProgress: node.noteProgress,
 	}
 	if cfg.Lanes != nil {
-		config.LaneOf = func(shard api.ShardID) dispatch.Lane { return cfg.Lanes.SocketsOf(shard) }
+		lanes := make([]lane, cfg.Lanes.Lanes())
+		for i := range lanes {
+			lanes[i] = lane{cfg.Lanes.Sockets(i), i, cfg.LoadOf}
+		}
+		config.LaneOf = func(shard api.ShardID) dispatch.Lane { return &lanes[api.LaneOf(shard, len(lanes))] }
 	}
 	return &Gateway{dispatch.New(config), cfg.Lanes, cfg.LoadOf}
 }

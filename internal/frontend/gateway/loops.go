@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/network/transport"
 )
 
 // A shard's work must be done on its own lane, but any lane can read a call by HTTP. Most calls come on a few of a
@@ -31,3 +32,15 @@ func (g *Gateway) NextLoop(present *poller.Poller) *poller.Poller {
 	}
 	return present
 }
+
+// A loop counts as full beyond this load. Its requests then wait for each other anyway.
+const fullLoad = 0.8
+
+// lane is a dispatch.Lane.
+type lane struct {
+	*transport.Sockets
+	number int
+	loadOf func(lane int) float64
+}
+
+func (l *lane) Full() bool { return l.loadOf != nil && l.loadOf(l.number) > fullLoad }

@@ -93,6 +93,10 @@ type connection struct {
 	queue *outbox.Queue
 	// It is served by this lane, of so many that the node has.
 	lane, lanes int
+	// reader is nil unless a lane of a gateway's node reads it. flushDue says that this is about to call flushOnLane.
+	reader      Lane
+	flushDue    atomic.Bool
+	flushOnLane func()
 	// These are under the link's lock. The first two are counts of the connection's bytes, as they were last noted.
 	// The ping has arrived once pingEnd bytes have been delivered.
 	received, delivered, pingEnd int64
@@ -205,16 +209,34 @@ func (l *link) put(req *api.NativeRequest) (size int) {
 }
 
 // flush writes the queue on the caller's goroutine if it can without waiting.
-func (l *link) flush() {
-	if s := l.open.Load(); s != nil && s.queue.Bytes() > 0 && !s.conn.TryDrain(s.queue) {
-		s.queue.Wake()
+// It does nothing for nil.
+func (c *connection) flush() {
+	if c != nil && c.queue.Bytes() > 0 && !c.conn.TryDrain(c.queue) {
+		c.queue.Wake()
+	}
+}
+
+func (c *connection) readBy(lane Lane) {
+	c.reader, c.flushOnLane = lane, func() {
+		c.flushDue.Store(false)
+		c.flush()
+	}
+}
+
+// flushSoon is flush, unless the lane that reads the connection is full. That then writes it once in a cycle, for all
+// of the gateway's lanes. A packet costs more than anything else that a gateway does for a call.
+func (c *connection) flushSoon() {
+	if c == nil || c.reader == nil || !c.reader.Full() {
+		c.flush()
+	} else if !c.flushDue.Swap(true) {
+		c.reader.Soon(c.flushOnLane)
 	}
 }
 
 // watch runs on the timer, for as long as the node owes an answer.
 func (l *link) watch() {
 	suspected := l.check()
-	l.flush()
+	l.open.Load().flush()
 	if suspected && l.main == nil {
 		l.owner.suspected(l.node)
 	}
@@ -299,14 +321,16 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	}
 	replies := newReplyReader(conn, l.owner.config.LendReplies)
 	read := func(context.Context) error { return l.receive(replies) }
+	open := &connection{conn: conn, queue: l.queue, lane: api.LaneOf(hello.Shard, lanes), lanes: lanes, received: conn.Received()}
 	if loop := l.owner.config.Loop; loop != nil {
 		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
 	} else if laneOf := l.owner.config.LaneOf; laneOf != nil {
-		read, err = laneOf(hello.Shard).Serve(conn.Socket(), func() error { return l.receive(replies) })
+		open.readBy(laneOf(hello.Shard))
+		read, err = open.reader.Serve(conn.Socket(), func() error { return l.receive(replies) })
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
-		l.open.Store(&connection{conn: conn, queue: l.queue, lane: api.LaneOf(hello.Shard, lanes), lanes: lanes, received: conn.Received()})
+		l.open.Store(open)
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
 		err = read(ctx)
 	}

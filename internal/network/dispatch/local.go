@@ -30,6 +30,8 @@ type Lane interface {
 	Serve(c *poller.Conn, read func() error) (wait func(context.Context) error, err error)
 	// Soon has the loop run a function, which must not block, under no lock.
 	Soon(func())
+	// Full reports whether the loop has next to no time to spare.
+	Full() bool
 }
 
 func (d *Dispatcher) isLocal(node api.NodeID) bool {

@@ -64,7 +64,7 @@ func (s *stripe) unlock() {
 	s.mu.Unlock()
 	s.owner.timer.fireBy(next)
 	for _, l := range links {
-		l.flush()
+		l.open.Load().flushSoon()
 	}
 }
 

@@ -66,8 +66,11 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 	if millis, err := strconv.ParseInt(strings.Join(header.Get(clustertime.Header), ""), 10, 64); err == nil {
 		c.data.SetTime(time.UnixMilli(millis))
 	}
-	delta.Format = cmp.Or(delta.Format, version.FirstFormat) // A node of that format does not tell it to clients.
 	view = view.Reset(topology.ShowDropped(delta))
+	// A node of data format 3 does not tell its format to clients.
+	if format := cmp.Or(view.Format, version.Format3); view.Version != 0 && format < version.Known.Oldest {
+		return nil, api.Errorf(api.Error_INVALID, "the cluster's %v", version.Known.Check(format)).Because(api.Error_NEEDS_UPGRADE)
+	}
 	c.data.Adopt(view)
 	return view, nil
 }

@@ -48,8 +48,6 @@ func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 				w.Header().Set("Connection", "close")
 				refuse(dynamo.BadSignature(err))
 			})
-		} else if err := s.require(ctx, "DynamoDB's protocol"); err != nil {
-			refuse(err)
 		} else {
 			dynamo.Serve(ctx, backend, s.turns, w, r, body, delay)
 		}

@@ -68,9 +68,6 @@ func (r records) beginBatch(ctx context.Context, calls int) error {
 	if err := dispatch.CheckBatch(calls); err != nil {
 		return err
 	}
-	if err := r.require(ctx, "a batch"); err != nil {
-		return err
-	}
 	if !limits.ReservationOf(ctx).Grow(calls * limits.BatchedCallBytes) {
 		return limits.NoMemory()
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -34,20 +33,15 @@ func (n *node) openFingerprint() error {
 // judgeLog settles whether the directory is a copy, by what only its open log can show.
 // Files that were rewritten have lost nothing if the marker vouches for them, as after a crash and a chown.
 func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
-	dir, lastRun := n.dataDir.LogDir(), host.LastRun(logs)
-	vouched, mayGoBack := n.marker.Vouches(lastRun, logs.FoundEnd()), n.dataDir.Format < version.Format4
-	stale := mayGoBack && lastRun != 0 && !vouched && !fingerprint.SpeaksFor(dir, lastRun)
+	vouched := n.marker.Vouches(host.LastRun(logs), logs.FoundEnd())
 	switch {
-	case stale, rewritten && !vouched:
+	case rewritten && !vouched:
 		err = n.withRoom(func() error { return n.fingerprint.SetOrigin(fingerprint.Copied) })
 	case n.fingerprint.Unproven():
 		if vouched {
 			n.fingerprint.Prove()
 		}
 		err = n.withRoom(n.fingerprint.Renew)
-	}
-	if run := n.transport.Identity().Run; err == nil && mayGoBack { // This run may end before the log names it.
-		err = n.withRoom(func() error { return fingerprint.NoteRuns(dir, cmp.Or(lastRun, run), run) })
 	}
 	if err != nil {
 		return err
@@ -61,7 +55,7 @@ func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
 			"the directory therefore counts as a copy after each reboot")
 	}
 	if n.beforeFormat6() { // The last release would look for a watermark in the segment that is noted, which a copy lacks.
-		return fingerprint.ForgetSegment(dir)
+		return fingerprint.ForgetSegment(n.dataDir.LogDir())
 	}
 	return nil
 }

@@ -55,17 +55,10 @@ func (b *ChunkBuilder) Reset() { b.encoded, b.places = b.encoded[:0], b.places[:
 
 // Chunk returns the entries in key order, which spares each of three replicas the sorting.
 // The result shares no memory with the builder.
-func (b *ChunkBuilder) Chunk(packed bool) *Chunk {
+func (b *ChunkBuilder) Chunk() *Chunk {
 	slices.SortFunc(b.places, func(x, y entryPlace) int {
 		return bytes.Compare(b.encoded[x.keyAt:x.keyEnd], b.encoded[y.keyAt:y.keyEnd])
 	})
-	if !packed {
-		encoded, entries := bytes.Clone(b.encoded), make([][]byte, len(b.places))
-		for i, p := range b.places {
-			entries[i] = encoded[p.at:p.end]
-		}
-		return &Chunk{Entries: entries}
-	}
 	room := len(b.encoded) + binary.MaxVarintLen32*len(b.places)
 	plain, compressed := bufpool.Pool.Get(room), bufpool.Pool.Get(s2.MaxEncodedLen(room))
 	defer bufpool.Pool.Put(plain)

@@ -18,10 +18,16 @@ func TestAChunkHasItsEntriesInKeyOrderAndOutlastsItsBuilder(t *testing.T) {
 		for _, n := range rand.Perm(entries) {
 			b.Add(putOf(n))
 		}
-		chunk, size := b.Chunk(packed), b.Bytes()
+		chunk, size := b.Chunk(), b.Bytes()
 		b.Reset()
 		b.Add(&Mutation{Key: make([]byte, size)})
-		b.Chunk(packed)
+		b.Chunk()
+		if !packed { // That is how a log of data format 3 has it.
+			chunk = &Chunk{}
+			for n := range entries {
+				chunk.Entries = append(chunk.Entries, Encode(putOf(n)))
+			}
+		}
 		n := 0
 		for put := range chunk.Puts {
 			if !put.EqualVT(putOf(n)) {

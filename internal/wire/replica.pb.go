@@ -1623,7 +1623,7 @@ type NodeMeta struct {
 	MissingThrough api.ReplicaID `protobuf:"varint,60,opt,name=missing_through,json=missingThrough,proto3" json:"missing_through,omitempty"`
 	// Those of them that were here, and had lost nothing, when the catalog dropped them. A new gap empties the list.
 	NotMissing []api.ReplicaID `protobuf:"varint,61,rep,packed,name=not_missing,json=notMissing,proto3" json:"not_missing,omitempty"`
-	// The last give-up that it has taken: by whom, and of which of the catalog's replicas.
+	// Earlier releases stored their last give-up in these two. Nothing reads them.
 	GivenUpBy uint64          `protobuf:"fixed64,70,opt,name=given_up_by,json=givenUpBy,proto3" json:"given_up_by,omitempty"`
 	GivenUp   []api.ReplicaID `protobuf:"varint,71,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// Set from a planned stop until the next start has redeemed it, or failed to.

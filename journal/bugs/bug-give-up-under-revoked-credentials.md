@@ -10,11 +10,11 @@ If the cut heals before that era, a replica of a catalog that works takes no giv
 The first version had that node set its store aside at once, and remembered a word for ever. [An attack](../testing/attack-restores.md#a-third-attack) showed that this emptied healthy nodes.
 
 A later attack, on four nodes, found two more ways. A healthy node that the thief's canvass had bound was deaf to its own catalog, and so took the era after all: it now ends the binding when it disowns the era.
-And a restart between the word and its era hid whose word it was: the node now stores that. `TestANodeThatDisownsAnEraIsNoLongerBoundForIt` and `TestAnEraNamesWhoseGiveUpBeganItAlsoAfterARestart` show them.
+And a restart between the word and its era hid whose word it was: the node now stores that. Two tests showed them, until those rules [went with format 3](../storage/dropping-format-3.md).
 
 **What is left.** Nodes that have no working catalog of their own still obey. A rightful give-up by credentials that were revoked later looks the same to them.
 
-**The test.** The former test of a give-up under a revoked certificate and `TestWhoTakesAnEraThatARevokedKeyHasBegun`.
+**The test.** The former test of a give-up under a revoked certificate and a unit test of who takes such an era.
 
 **The cost.** A field in an era and one in a heartbeat, in format 3. If a majority that was only cut off is given up, and those credentials are then revoked, the majority wins.
 

@@ -8,6 +8,6 @@ The test of what the documents admit found it.
 
 **The fix.** At data format 3 they keep the old meaning.
 
-**The test** is `TestAShortConditionEntersNoListAtFormat3`.
+**The test** [went with format 3](../storage/dropping-format-3.md).
 
 **The cost.** None.

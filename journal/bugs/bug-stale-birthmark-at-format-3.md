@@ -6,6 +6,6 @@
 
 **Fix.** At format 3 an empty file names each run that renewed it. A log of any other run counts as a copy's, unless the marker vouches for it. The watermark now also outlasts a clean stop.
 
-**Test.** `TestAFingerprintProvesNothingOfAnOldProgramsRun`.
+**Test.** It [went with format 3](../storage/dropping-format-3.md).
 
 **Cost.** As for [any store of format 3](bug-copy-from-before-the-upgrade.md), now also if 0.1.0 last ran on it.

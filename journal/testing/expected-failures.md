@@ -30,7 +30,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Entry | Test | Not shown |
 |---|---|---|
 | A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother` | API keys and admins' certificates |
-| A node of format 3 takes a give-up | `TestANodeOfFormat3TakesNoGiveUpUnderARevokedCertificate` | |
 | A node's certificate forges writes | `TestANodesCertificateAloneMakesNoWrite`* | |
 | The audit log is not replicated | `TestTheAuditLogOutlastsTheNodeThatTookAChange`* | |
 | It only counts a flood's refusals | `TestEveryRefusalOfAFloodIsRecorded`* | |

@@ -106,8 +106,11 @@ func TestACopyIsNoticedWithoutAnyTimes(t *testing.T) {
 	dir, backup := filepath.Join(disk, "log"), filepath.Join(disk, "backup")
 	demand := func(what, dir string, want fingerprint.Origin) *fingerprint.File {
 		t.Helper()
-		mark, err := fingerprint.Open(dir, fingerprint.Wanted)
-		if must(t, err); mark.Origin() != want {
+		mark, err := fingerprint.Open(dir, fingerprint.Required)
+		if !errors.Is(err, fingerprint.ErrLost) {
+			must(t, err)
+		}
+		if mark.Origin() != want {
 			t.Fatalf("the origin of %s is %d, not %d", what, mark.Origin(), want)
 		}
 		return mark

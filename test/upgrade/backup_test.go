@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // fixtureBackup is a backup that a release made of the tables of makePast.
@@ -14,7 +13,7 @@ func fixtureBackup(format uint32) string { return "testdata/" + commits[format] 
 
 func TestABackupOfEachReleaseRestoresWhole(t *testing.T) {
 	t.Parallel()
-	forEachReleaseSince(t, version.Format4, restoreFixture) // Format 3 had no backups.
+	forEachRelease(t, restoreFixture)
 }
 
 func restoreFixture(t *testing.T, format uint32) {

@@ -17,7 +17,7 @@ import (
 // The checker gets the whole history of chaos's load, with its random tables, from before the upgrade until after it.
 func TestEveryPromiseHoldsThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	forEachReleaseSince(t, version.Format4, checkPromisesThroughAnUpgrade)
+	forEachRelease(t, checkPromisesThroughAnUpgrade)
 }
 
 func checkPromisesThroughAnUpgrade(t *testing.T, format uint32) {

@@ -1,14 +1,11 @@
 package upgrade
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
-
-	"github.com/google/uuid"
 )
 
-// feature is a call that data format 3 lacks. Each succeeds at format 4, in this order.
+// feature is a call that data format 3 lacks. Each succeeds on what that format has left, in this order.
 type feature struct{ call, body string }
 
 var features = []feature{
@@ -44,19 +41,6 @@ func (g gateway) listDynamoTables() reply {
 	return g.send(http.MethodPost, "/", "{}", "X-Amz-Target", "DynamoDB_20120810.ListTables")
 }
 
-// checkFeaturesAreRefused is for a node of this release in a cluster that still has format 3.
-func checkFeaturesAreRefused(g gateway) {
-	check := func(what any, r reply) {
-		if r.Status != http.StatusBadRequest || !strings.Contains(r.text, "upgrade every node") {
-			g.t.Errorf("before the format has risen, %s answers %.200s with %d %.300s", g.node.Name, what, r.Status, r.text)
-		}
-	}
-	for _, f := range features {
-		check(f, g.try(f.call, f.body))
-	}
-	check("DynamoDB's ListTables", g.listDynamoTables())
-}
-
 func checkFeaturesWork(g gateway) {
 	for _, f := range features {
 		g.do(f.call, "%s", f.body)
@@ -67,22 +51,5 @@ func checkFeaturesWork(g gateway) {
 	got := g.do("POST new/update", `{"key": {"id": 1}, "set": {"m.x": 1}}`).Record
 	if !strings.Contains(string(got), `"m":{"x":1}`) {
 		g.t.Errorf("an update inside a map made %s", got)
-	}
-}
-
-// checkLeadersRefuse makes the updates that only a shard's leader can judge, on enough keys to reach leaders of both
-// releases. They are sent as retries, whose refusals are logged, so that followers of both must read those too.
-func checkLeadersRefuse(g gateway) {
-	half := `[` + strings.Repeat("true,", 60_000) + `true]`
-	for id := 10; id < 16; id++ {
-		g.do("POST new/put", `{"record": {"id": %d, "m": {}, "l": %s}}`, id, half)
-		for _, set := range []string{`{"m.x": 1}`, `{"more": ` + half + `}`, `{"s": "` + strings.Repeat("x", 400_000) + `"}`} {
-			const body = `{"key": {"id": %d}, "set": %s, "request_id": %q, "retry": true}`
-			r := g.try("POST new/update", fmt.Sprintf(body, id, set, uuid.Must(uuid.NewV7())))
-			if r.Status != http.StatusBadRequest {
-				g.t.Errorf("before the format has risen, a set of %.20s got %d %.300s", set, r.Status, r.text)
-			}
-		}
-		g.do("POST new/delete", `{"key": {"id": %d}}`, id)
 	}
 }

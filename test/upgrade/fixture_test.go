@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
@@ -25,6 +26,11 @@ func TestADirectoryOfTheLastReleaseOpensInPlace(t *testing.T) {
 	forEachRelease(t, openFixture)
 }
 
+func TestADirectoryOfFormat3OpensByWayOfFormat5(t *testing.T) {
+	t.Parallel()
+	openFixture(t, version.Format3)
+}
+
 func openFixture(t *testing.T, format uint32) {
 	if *update {
 		writeFixture(t, format)
@@ -35,8 +41,17 @@ func openFixture(t *testing.T, format uint32) {
 	must(t, json.Unmarshal(text, &past))
 	dir, this := t.TempDir(), thisRelease(t)
 	tar(t, "-C", dir, "-xzf", fixtureDirectory(format))
-	_, err = datadir.Adopt(filepath.Join(dir, "n1")) // It has just been copied out of an archive.
-	must(t, err)
+	// It has just been copied out of an archive.
+	if format == version.Format3 {
+		between := oldRelease(t, version.Format5)
+		must(t, exec.CommandContext(t.Context(), between.program, "adopt", filepath.Join(dir, "n1")).Run())
+		f := startUnconnected(t, between, local.Config{Nodes: 1, Dir: dir})
+		f.awaitSavedFormat(between.format)
+		f.Stop()
+	} else {
+		_, err = datadir.Adopt(filepath.Join(dir, "n1"))
+		must(t, err)
+	}
 
 	f := startFleet(t, this, local.Config{Nodes: 1, Dir: dir})
 	eventually(t, "the new format", func() bool {
@@ -73,7 +88,10 @@ func checkCopiesOfOddRecords(f *fleet, program string) {
 func writeFixture(t *testing.T, format uint32) {
 	dir := t.TempDir()
 	shortLog := func(int) []string { return []string{"--log-retain", "1MiB"} }
-	f := startFleet(t, oldRelease(t, format), local.Config{Nodes: 1, Dir: dir, Args: shortLog})
+	f := startUnconnected(t, oldRelease(t, format), local.Config{Nodes: 1, Dir: dir, Args: shortLog})
+	if format > version.Format3 {
+		f.client = connect(t, f.Cluster)
+	}
 	g := f.gateway(0)
 	text, err := json.MarshalIndent(makePast(f, format), "", "  ")
 	must(t, err)

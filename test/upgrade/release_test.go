@@ -17,15 +17,12 @@ import (
 )
 
 // commits has the releases from which clusters are upgraded, by their data formats.
-var commits = map[uint32]string{version.FirstFormat: "07279f2b", version.Format4: "dd52f38e", version.Format5: "00d62b12"}
+var commits = map[uint32]string{version.Format3: "07279f2b", version.Format4: "dd52f38e", version.Format5: "00d62b12"}
 
+// forEachRelease takes the releases whose clusters this one can join.
 func forEachRelease(t *testing.T, test func(t *testing.T, format uint32)) {
-	forEachReleaseSince(t, version.FirstFormat, test)
-}
-
-func forEachReleaseSince(t *testing.T, oldest uint32, test func(t *testing.T, format uint32)) {
 	for format, commit := range commits {
-		if format < oldest {
+		if format < version.Known.Oldest {
 			continue
 		}
 		t.Run(commit, func(t *testing.T) {
@@ -101,19 +98,31 @@ type fleet struct {
 // startFleet starts a cluster of one release.
 func startFleet(t *testing.T, r release, config local.Config) *fleet {
 	t.Helper()
-	config.Binary = filepath.Join(t.TempDir(), "ledgerline")
-	must(t, os.Symlink(r.program, config.Binary))
-	cluster := localtest.StartAnyRelease(t, config)
-	return &fleet{Cluster: cluster, t: t, client: connect(t, cluster), link: config.Binary}
+	f := startUnconnected(t, r, config)
+	f.client = connect(t, f.Cluster)
+	return f
 }
 
-// install restarts one node with a release, as docs/upgrading.md tells an operator to.
-func (f *fleet) install(node int, r release) {
+// startUnconnected leaves out the client, which refuses a cluster of data format 3.
+func startUnconnected(t *testing.T, r release, config local.Config) *fleet {
+	t.Helper()
+	config.Binary = filepath.Join(t.TempDir(), "ledgerline")
+	must(t, os.Symlink(r.program, config.Binary))
+	return &fleet{Cluster: localtest.StartAnyRelease(t, config), t: t, link: config.Binary}
+}
+
+func (f *fleet) restartWith(node int, r release) {
 	f.t.Helper()
 	f.Terminate(node)
 	must(f.t, os.Remove(f.link))
 	must(f.t, os.Symlink(r.program, f.link))
 	must(f.t, f.Restart(node))
+}
+
+// install restarts one node with a release, as docs/upgrading.md tells an operator to.
+func (f *fleet) install(node int, r release) {
+	f.t.Helper()
+	f.restartWith(node, r)
 	name := f.Nodes()[node].Name
 	awaitStatus(f.t, f.client, "the return of "+name, func(s *api.StatusReply) bool {
 		for _, n := range s.Nodes {

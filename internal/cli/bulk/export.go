@@ -17,7 +17,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/window"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -42,8 +41,8 @@ const (
 
 // Segments returns in how many parts a table is best exported. None is narrower than the widest shard,
 // since that shard would then be read once for each of its parts.
-func Segments(table *api.Table, format uint32) int {
-	if version.Behind(format) || len(table.Ranges) == 1 {
+func Segments(table *api.Table) int {
+	if len(table.Ranges) == 1 {
 		return 1
 	}
 	var widest uint64

@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -61,10 +60,7 @@ func TestNoSegmentOfAnExportIsNarrowerThanAShard(t *testing.T) {
 		even.Ranges = append(even.Ranges, &api.Range{Start: schema.Segment(i, 270).First})
 	}
 	split, whole := &api.Table{Ranges: []*api.Range{{}, {Start: 1 << 62}, {Start: 1 << 63}}}, &api.Table{Ranges: []*api.Range{{}}}
-	got := [...]int{
-		Segments(even, version.Format4), Segments(split, version.Format4), Segments(whole, version.Format4), Segments(even, version.FirstFormat),
-	}
-	if got != [...]int{270, 2, 1, 1} {
+	if got := [...]int{Segments(even), Segments(split), Segments(whole)}; got != [...]int{270, 2, 1} {
 		t.Errorf("the tables have %v segments", got)
 	}
 }

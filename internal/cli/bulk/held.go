@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -22,7 +21,7 @@ type Held map[string][]record.Kind
 
 // Sample looks for records that have some fields. A table may be too large to read, so a rare field can be missed.
 // One in a unique index is not, since the index has only records with that field.
-func Sample(ctx context.Context, cluster Cluster, table *api.Table, format uint32, fields []string) (Held, error) {
+func Sample(ctx context.Context, cluster Cluster, table *api.Table, fields []string) (Held, error) {
 	held := Held{}
 	if len(fields) == 0 {
 		return held, nil
@@ -56,12 +55,10 @@ func Sample(ctx context.Context, cluster Cluster, table *api.Table, format uint3
 		} else if len(req.Cursor) == 0 || seek() == nil {
 			break
 		}
-		if !version.Behind(format) {
-			req.Filter = seek()
-		}
+		req.Filter = seek()
 	}
 	for _, index := range table.Indexes {
-		if index.State == api.Index_READY && index.Definition.Unique && !version.Behind(format) {
+		if index.State == api.Index_READY && index.Definition.Unique {
 			if err := read(&api.ScanRequest{Table: table.Name, Index: index.Name, Limit: 10, Full: true, Inexact: true}); err != nil {
 				return nil, err
 			}

@@ -56,7 +56,7 @@ func (r *importer) oldValues(ctx context.Context, lines, before []*line) ([][]st
 				for _, doc := range page.GetRecords() {
 					old[i] = append(old[i], r.valuesOf(doc, []byte(l.key))...)
 				}
-				if !mayPass(err) { // The write will meet the same refusal, unless the cluster is of data format 3, which has no such query.
+				if !mayPass(err) { // The write will meet the same refusal.
 					return ctx.Err()
 				}
 				return err

@@ -90,12 +90,9 @@ func (im Import) Verify(ctx context.Context, at Position) error {
 			})
 		})
 	}
-	switch err := group.Wait(); {
-	case errors.Is(err, &api.Error{Code: api.Error_INVALID, Reason: api.Error_NEEDS_UPGRADE}):
-		return nil // Data format 3 has no queries of a table.
-	case errors.Is(err, client.ErrInvalid):
+	err := group.Wait()
+	if errors.Is(err, client.ErrInvalid) {
 		return fmt.Errorf("%w (%w)", ErrUndone, err)
-	default:
-		return err
 	}
+	return err
 }

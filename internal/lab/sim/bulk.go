@@ -2,7 +2,6 @@ package sim
 
 import (
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -14,7 +13,7 @@ func (k *call) perhapsInBulk(try *wire.Request) *wire.Request {
 	try = try.CloneVT()
 	write := try.GetWrite()
 	id, retry := write.GetRequestId(), write.GetRetry()
-	if c := k.client; len(id) == 0 || c.timeout > 0 || version.Behind(c.view.Format) || (int(id[len(id)-1])+len(k.tries))%6 != 0 {
+	if c := k.client; len(id) == 0 || c.timeout > 0 || (int(id[len(id)-1])+len(k.tries))%6 != 0 {
 		return try
 	}
 	if write.Retry = false; write.SuitsBulk() {

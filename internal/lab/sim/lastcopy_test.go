@@ -100,29 +100,6 @@ func TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp(t *testing.T) {
 	}
 }
 
-// The process restarts between the give-up and the catalog era.
-func TestAnEraNamesWhoseGiveUpBeganItAlsoAfterARestart(t *testing.T) {
-	t.Parallel()
-	w, _ := worldWithTables(t, 1, 3)
-	last, lost := w.machines[2], &wire.Lost{Account: 77}
-	for _, m := range w.machines[:2] {
-		m.crash(true)
-		lost.Nodes = append(lost.Nodes, m.disk.node)
-	}
-	last.reboot() // Its recovery poll then listens for two seconds.
-	w.sleep(100 * time.Millisecond)
-	last.process.do(func() { last.process.host.GiveUp(lost) })
-	w.sleep(100 * time.Millisecond)
-	last.crash(false)
-	last.boot()
-	w.machines[0].boot() // The recovery poll needs them now.
-	w.machines[1].boot()
-	var eras []*api.Era
-	if w.await("the era", func() bool { eras = last.process.host.View().History().Eras; return len(eras) > 0 }) && eras[0].GivenUpBy != lost.Account {
-		w.fail("the era names account %d", eras[0].GivenUpBy)
-	}
-}
-
 // The lost branch has had three eras, and only one replica's log shows that: its backup was made before its node had saved the view.
 func TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch(t *testing.T) {
 	t.Parallel()

@@ -39,7 +39,7 @@ func Not(term *api.Condition) *api.Condition {
 }
 
 // Compare is Test as HTTP and the clients have it: a field that is absent equals the value null, as in an index's where.
-// It uses the short form where it can, since that is smaller, and the only one that nodes of data format 3 know.
+// It uses the short form where it can, since that is smaller.
 func Compare(op api.Condition_Op, operands ...*api.Operand) *api.Condition {
 	if op <= api.Condition_GE && len(operands) == 2 {
 		path, v := operands[0].GetPath(), record.Value(operands[1].GetValue())

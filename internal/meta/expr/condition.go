@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -81,9 +80,9 @@ func (e *Evaluator) holdsShort(c *api.Condition) bool {
 }
 
 // shortValues appends what the record has at the field of a short comparison, which ParsePath reads as it does any other.
-// Before data format 6, a field that is really called "a[0]" came first, and at format 3 there was no other reading.
+// Before data format 6, a field that is really called "a[0]" came first.
 func (e *Evaluator) shortValues(dst []record.Value, field string) []record.Value {
-	if !strings.Contains(field, "[") || version.Behind(e.Format) {
+	if !strings.Contains(field, "[") {
 		return e.dottedValues(dst, field)
 	}
 	if !e.hasFormat6() {

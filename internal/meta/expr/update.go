@@ -134,12 +134,8 @@ func (u *updater) setsTwice(a *api.Action, set record.Doc) bool {
 	return u.dottedFields[path]
 }
 
-// ReachesInside reports whether a name that an update sets or removes is a path into one of a record's fields.
-func ReachesInside(doc record.Doc, w *api.WriteRequest) bool { return len(innerNames(doc, w)) > 0 }
-
 // innerNames returns the names to set or remove that are paths. A name is that of a top-level field, dots and all,
 // unless the record lacks such a field and has a map or a list that the name enters, as "a.b" does in {"a": {}}.
-// Data format 3 refuses just that case, so every update that it takes means the same here.
 func innerNames(doc record.Doc, w *api.WriteRequest) map[string]bool {
 	var dotted []string
 	for name := range record.Doc(w.Fields).All() {

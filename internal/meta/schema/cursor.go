@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -52,14 +51,11 @@ func (p *Plan) Cursor(lastEntryKey []byte) string { return p.encode(cursor{key: 
 
 // Finish takes a query's page with its rows as they were read, and the key after which more may be read, or nil.
 // It gives the page its cursors, and puts the rows in the query's order.
-func (p *Plan) Finish(page *api.QueryReply, end []byte, stamp Stamp, format uint32) {
+func (p *Plan) Finish(page *api.QueryReply, end []byte, stamp Stamp) {
 	onward := cursor{key: end, before: p.start.back, back: p.start.back, stamp: stamp}
 	returning := cursor{key: p.start.key, before: p.start.before, back: !p.start.back, stamp: stamp}
 	if stamp.Checked.Lo != nil {
 		onward.stamp.crossed, returning.stamp.crossed = p.parts(onward, stamp.Checked), p.parts(returning, stamp.Checked)
-	}
-	if version.Behind(format) {
-		returning.key = nil // The next page may go to a node of the last release.
 	}
 	page.Cursor, page.PreviousCursor = p.encode(onward), p.encode(returning)
 	if p.start.back {

@@ -7,11 +7,10 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // pageOfOrders answers a query as a shard would, over the open orders that have some ids. Each id is a row's version.
-func pageOfOrders(t *testing.T, q *api.QueryRequest, format uint32, ids ...int) *api.QueryReply {
+func pageOfOrders(t *testing.T, q *api.QueryRequest, ids ...int) *api.QueryReply {
 	q.Match = doc(`{"merchant":1}`)
 	p, err := openOrders.Plan(q)
 	if err != nil {
@@ -32,7 +31,7 @@ func pageOfOrders(t *testing.T, q *api.QueryRequest, format uint32, ids ...int) 
 			page.Versions, last = append(page.Versions, api.LSN(id)), e.Key
 		}
 	}
-	p.Finish(page, end, Stamp{}, format)
+	p.Finish(page, end, Stamp{})
 	return page
 }
 
@@ -44,7 +43,7 @@ func TestCursorsGoBothWays(t *testing.T) {
 		got, cursor := "", ""
 		for _, turn := range ">><<><." {
 			q := &api.QueryRequest{Descending: descending, Limit: 2, Cursor: cursor}
-			page := pageOfOrders(t, q, version.Format4, 1, 2, 3, 4, 5)
+			page := pageOfOrders(t, q, 1, 2, 3, 4, 5)
 			back, on := "<"[:min(len(page.PreviousCursor), 1)], ">"[:min(len(page.Cursor), 1)]
 			got += fmt.Sprintf("%s%v%s ", back, page.Versions, on)
 			if cursor = page.Cursor; turn == '<' {
@@ -58,17 +57,13 @@ func TestCursorsGoBothWays(t *testing.T) {
 }
 
 func TestAPageWhoseRowsHaveGoneStillLeadsBack(t *testing.T) {
-	first := pageOfOrders(t, &api.QueryRequest{Limit: 2}, version.Format4, 1, 2, 3)
-	empty := pageOfOrders(t, &api.QueryRequest{Cursor: first.Cursor}, version.Format4, 1, 2)
+	first := pageOfOrders(t, &api.QueryRequest{Limit: 2}, 1, 2, 3)
+	empty := pageOfOrders(t, &api.QueryRequest{Cursor: first.Cursor}, 1, 2)
 	back := &api.QueryRequest{Index: "open", Cursor: empty.PreviousCursor}
-	if page := pageOfOrders(t, back, version.Format4, 1, 2); !page.EqualVT(first) {
+	if page := pageOfOrders(t, back, 1, 2); !page.EqualVT(first) {
 		t.Errorf("the page before is %v, want %v", page, first)
 	}
 
-	wantInvalid(t, PermitQuery(version.FirstFormat, back), "goes back")
-	if page := pageOfOrders(t, &api.QueryRequest{Cursor: first.Cursor}, version.FirstFormat); page.PreviousCursor != "" {
-		t.Error("a page at data format 3 has a cursor that the last release cannot read")
-	}
 	back.Count = true
 	_, err := openOrders.Plan(back)
 	wantInvalid(t, err, "cannot go back")

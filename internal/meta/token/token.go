@@ -23,7 +23,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 )
 
@@ -74,13 +73,9 @@ func Compare(a, b Position) int {
 	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Era, b.Era))
 }
 
-// OfWrite returns the token for one write. It names the table only once every node can read that.
+// OfWrite returns the token for one write.
 func OfWrite(view *topology.View, table *api.Table, shard api.ShardID, era uint64, lsn api.LSN) string {
-	t := Token{Cluster: view.Cluster, Positions: []Position{{table.Id, shard, era, lsn}}}
-	if view.Format >= version.Format4 {
-		t.Names = []Name{NameOf(table)}
-	}
-	return t.String()
+	return Token{Cluster: view.Cluster, Positions: []Position{{table.Id, shard, era, lsn}}, Names: []Name{NameOf(table)}}.String()
 }
 
 // Encode returns a token that has one position, and no name.

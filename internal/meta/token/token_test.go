@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 func TestATokenComesBackAsItWasSpelled(t *testing.T) {
@@ -18,16 +17,12 @@ func TestATokenComesBackAsItWasSpelled(t *testing.T) {
 	}
 }
 
-// A node of data format 3 would take the name for a shard that the table does not have.
-func TestAWritesTokenNamesItsTableFromFormat4(t *testing.T) {
+func TestAWritesTokenNamesItsTable(t *testing.T) {
 	table := &api.Table{Id: 2, Name: "orders"}
-	if text := OfWrite(&topology.View{Cluster: 7, Format: version.FirstFormat}, table, 9, 0, 8); text != Encode(7, 2, 9, 0, 8) {
-		t.Errorf("at format 3 the token is %s", text)
-	}
 	// This is how a client that knows of no names reads it, and spells it again in the order of the shards.
 	asPositions := Token{Cluster: 7, Positions: []Position{{2, 0, NameOf(table).Hash, 2}, {2, 9, 0, 8}}}
-	if text := OfWrite(&topology.View{Cluster: 7, Format: version.Format4}, table, 9, 0, 8); text != asPositions.String() {
-		t.Errorf("at format 4 the token is %s", text)
+	if text := OfWrite(&topology.View{Cluster: 7}, table, 9, 0, 8); text != asPositions.String() {
+		t.Errorf("the token is %s", text)
 	}
 }
 

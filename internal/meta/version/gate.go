@@ -20,8 +20,6 @@ import (
 // Those are on record, so a field that is added later is refused without its author having to think of it.
 
 var (
-	//go:embed format-3.txt
-	format3 string
 	//go:embed format-4.txt
 	format4 string
 	//go:embed format-5.txt
@@ -30,17 +28,13 @@ var (
 
 // released has the record of each format before the newest.
 var released = map[uint32]func() record{
-	FirstFormat: sync.OnceValue(func() record { return readRecord(format3) }),
-	Format4:     sync.OnceValue(func() record { return readRecord(format4) }),
-	Format5:     sync.OnceValue(func() record { return readRecord(format5) }),
+	Format4: sync.OnceValue(func() record { return readRecord(format4) }),
+	Format5: sync.OnceValue(func() record { return readRecord(format5) }),
 }
 
 // Lacks reports whether a cluster has yet to rise to the needed format. A copy of the catalog that is still empty has
 // format 0, and nothing can be sent by it anyway.
-func Lacks(format, needed uint32) bool { return format >= FirstFormat && format < needed }
-
-// Behind reports whether a cluster has yet to rise to format 4.
-func Behind(format uint32) bool { return Lacks(format, Format4) }
+func Lacks(format, needed uint32) bool { return format >= Format4 && format < needed }
 
 // Gated reports whether Permit and Strip have anything to do at a format.
 func Gated(format uint32) bool { return Lacks(format, Format6) }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
@@ -91,7 +90,7 @@ func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 	}, len(b.writes))
 	parallel.For(len(b.writes), func(at int) {
 		w := b.writes[at]
-		if to, err := writeLocator(w)(b.view); err == nil && w.SuitsBulk() && !version.Behind(b.view.Format) {
+		if to, err := writeLocator(w)(b.view); err == nil && w.SuitsBulk() {
 			placed[at].shard, placed[at].bytes = to.shard, w.SizeVT()+idBytes
 		}
 	})

@@ -1,12 +1,10 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
@@ -20,11 +18,7 @@ func permit(view *topology.View, req *api.NativeRequest) *api.Error {
 		req.Query = req.Query.CloneVT()
 		req.Query.Inexact = false
 	}
-	return cmp.Or(
-		version.Permit(view.Format, req),
-		schema.PermitQuery(view.Format, req.Query),
-		schema.PermitWrite(view.Format, req.Write, nil, req.Write.GetFields()),
-	)
+	return version.Permit(view.Format, req)
 }
 
 // CheckFormat applies a check to the cluster's data format. It reads the catalog before it refuses,

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
@@ -136,8 +135,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	value, err := compiled.Value(req.Match)
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
-	// Before data format 4, a relay takes no query that has tokens.
-	if !index.Definition.Unique && !req.Total && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
+	if !index.Definition.Unique && !req.Total {
 		bucket = d.relays.draw(q.valueID)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.

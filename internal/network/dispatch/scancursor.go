@@ -17,7 +17,7 @@ import (
 // In the second format the identity of an index's rows (8) comes before after.
 // The third also has a census's cursor, with its length, between those two. The fourth is laid out as the second,
 // and is that of an index's scan which reads the table.
-// The cursor of a whole table is just as data format 3 has it, so nodes of both releases can go on from each other's.
+// The cursor of a whole table is just as data format 3 has it, so the cursors of that format still hold.
 type scanCursor struct {
 	table api.TableID
 	// start is the first hash of the span that has been reached, and after is the last key examined there.

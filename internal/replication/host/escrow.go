@@ -67,7 +67,7 @@ func (h *Host) Escrow(ctx context.Context) {
 func (c *control) beginEscrow(collected func()) {
 	d, cfg := &c.escrows, &c.host.cfg
 	// A run that has not proved its own disk has no proof to hand on. It leaves the ticket that it found.
-	if d.unproven.Load() || d.receipts != nil || version.Behind(c.View().Format) {
+	if d.unproven.Load() || d.receipts != nil {
 		collected()
 		return
 	}
@@ -243,7 +243,7 @@ func (c *control) hearEscrow(from api.NodeID, step *wire.EscrowStep) {
 	}
 	switch {
 	case told == nil:
-	case step.Kind == wire.EscrowStep_TAKE && (d.stopping || version.Behind(c.View().Format)):
+	case step.Kind == wire.EscrowStep_TAKE && d.stopping:
 		c.tellEscrow(from, wire.EscrowStep_TAKEN, &wire.Escrow{Run: told.Run})
 	case step.Kind == wire.EscrowStep_TAKE:
 		book.Forget(func(node api.NodeID) bool { return c.View().Node(node) == nil })

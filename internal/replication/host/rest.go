@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
@@ -56,8 +55,6 @@ func (c *control) setResting(resting bool) {
 	depth := deepRest
 	if !resting {
 		depth = noRest
-	} else if version.Behind(c.View().Format) { // The last release waits no longer, whatever a heartbeat says.
-		depth = lightRest
 	}
 	if c.rest.depth == depth {
 		return

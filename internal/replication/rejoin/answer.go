@@ -2,7 +2,6 @@ package rejoin
 
 import (
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -48,9 +47,7 @@ func (m *Machine) answerTo(q *wire.RejoinQuery, votes bool) *wire.RejoinAnswer {
 		From: m.self, To: q.From, Vector: m.vector, Lineage: m.lineage(), Plan: m.plan(),
 		Current: disk.Current, Damaged: disk.Damaged, FormerEnd: m.formerEnd(disk), Target: disk.Target,
 		Term: m.log.Term(), Group: m.log.Applied().Group, Promoted: changes.Promoted, Removed: changes.Removed,
-	}
-	if !version.Behind(m.node.View().Format) {
-		answer.Copied = m.node.Copied()
+		Copied: m.node.Copied(),
 	}
 	if !q.Lineage.GetTrusted() && !livedThrough(q.From, q.Lineage.GetNonces(), m.record.LoggedUnder()) {
 		// The asker's log may be of another history, and reach as far without having what this replica has lost.

@@ -36,15 +36,6 @@ func (e env) MayHaveForgotten(since []*wire.Incarnation) bool {
 
 func (t *term) CrashVector() []*wire.Incarnation { return t.r.rejoin.Vector() }
 
-// GivenUpBy names nobody once the replicas of the last give-up that this node took have left. A later give-up
-// may have come by a view or a vector, from another account.
-func (t *term) GivenUpBy() uint64 {
-	if lost := t.r.set.LastGiveUp; lost != nil && slices.ContainsFunc(t.r.applied.Group.Voters, lost.Includes) {
-		return lost.Account
-	}
-	return 0
-}
-
 // MajorityGivenUp does not count a demoted voter, which was in no majority.
 func (t *term) MajorityGivenUp() bool {
 	return t.r.applied.Group.IsMajority(t.r.applied.Group.Voting(), t.r.rejoin.IsGivenUp)

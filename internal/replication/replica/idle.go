@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -79,9 +78,6 @@ type rest struct {
 }
 
 func (s *Set) idleInterval() time.Duration {
-	if version.Behind(s.View().Format) {
-		return idleHeartbeat // The last release's followers wait for no longer, whatever a heartbeat says.
-	}
 	needed := time.Duration(1+len(s.replicas)/visitsPerSecond) * idleHeartbeat
 	return min(max(needed, s.IdleInterval), maxIdleInterval)
 }

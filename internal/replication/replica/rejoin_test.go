@@ -3,20 +3,8 @@ package replica
 import (
 	"testing"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-// A later give-up may have come by a view or a vector, and its era must not name whoever made the earlier one.
-func TestAGiveUpWhoseReplicasHaveLeftNamesNobody(t *testing.T) {
-	r := foundedBy(t, 1, 2, 3)
-	r.beginTerm()
-	for node, want := range map[api.NodeID]uint64{3: 5, 4: 0} {
-		if r.set.LastGiveUp = (&wire.Lost{Account: 5, Nodes: []api.NodeID{node}}); r.term.GivenUpBy() != want {
-			t.Errorf("after a give-up of node %d, the era names account %d", node, r.term.GivenUpBy())
-		}
-	}
-}
 
 // Another history has other entries under the same terms.
 func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {

@@ -43,9 +43,6 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	if err := l.makeRecord(w, old); err != nil {
 		return err
 	}
-	if err := schema.PermitWrite(l.term.View().Format, w.WriteRequest, old.Record, c.Record); err != nil {
-		return err
-	}
 	if err := l.addAllMutations(w, old); err != nil {
 		return err
 	}

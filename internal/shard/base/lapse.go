@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -79,7 +78,7 @@ func (ls *lessor) logLapses(now time.Duration) {
 	if len(s.feeds) == 0 && l.state.Lapses == nil {
 		return
 	}
-	if s.proposed != nil || now < s.dueAt || version.Behind(l.term.View().Format) {
+	if s.proposed != nil || now < s.dueAt {
 		return
 	}
 	s.dueAt = now + markTimeout

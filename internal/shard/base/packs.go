@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -100,7 +99,7 @@ func packKey(dst []byte, epoch uint64, request []byte) []byte {
 
 // mayPack reports whether the result of a request that has none yet should be packed.
 func (f *resultFinder) mayPack(request []byte) bool {
-	return len(request) > 0 && !stamped(request) && f.recent.sliceHasRoom(request) && !version.Behind(f.term.View().Format)
+	return len(request) > 0 && !stamped(request) && f.recent.sliceHasRoom(request)
 }
 
 // gatherResult takes a result of the newest epoch.

@@ -101,7 +101,7 @@ func (r *reads) query(req *shard.Request) {
 		req.Fail(schema.CursorCrossed(req.GetQuery().Index, len(req.GetQuery().Tokens) > 0))
 		return
 	}
-	p.Finish(pg.QueryReply, pg.end, stamp, r.term.View().Format)
+	p.Finish(pg.QueryReply, pg.end, stamp)
 	r.send(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
 		return bytes.HasPrefix(changed, p.Value)
 	})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -100,8 +99,8 @@ func (l *leader) lookAhead(w *write, guard *locks.Guard) (a ahead, mayFollow boo
 	if guard.Before() == nil {
 		return a, true
 	}
-	// A leader of format 3 would hide only a key's last change again. A term's first commit skips some LSNs.
-	if version.Behind(l.term.View().Format) || l.state.WrittenIn != l.term.Number() {
+	// A term's first commit skips some LSNs.
+	if l.state.WrittenIn != l.term.Number() {
 		return a, false
 	}
 	// What the leader writes by itself is in no hurry, and should go by the definition as it is in its turn.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -46,8 +45,7 @@ type hiddenEntries struct {
 func (iv *invalidator) choosePrimary(w *write) {
 	l := iv.leader
 	alone := w.guard.Before() == nil && w.guard.Behind() == nil && w.standing == nil
-	if len(w.leaves) == 0 || len(w.commit.Mutations) > maxHiddenEntries || !alone || w.repair != nil ||
-		l.options.MarkFirst || version.Behind(l.term.View().Format) {
+	if len(w.leaves) == 0 || len(w.commit.Mutations) > maxHiddenEntries || !alone || w.repair != nil || l.options.MarkFirst {
 		return
 	}
 	primary := slices.MaxFunc(w.leaves, func(a, b leaving) int { return cmp.Compare(a.feed.readRate, b.feed.readRate) })
@@ -120,9 +118,6 @@ func (f *feed) awaitsEndOfMark(e *wire.Mutation) bool { return f.readRate > 0 &&
 // listHidden makes a feed say which of all the changes so far are hidden. The feed shares no memory with their writes.
 func (iv *invalidator) listHidden(f *feed, feed *wire.Feed) {
 	l := iv.leader
-	if version.Behind(l.term.View().Format) && !f.hasHadHidden {
-		return
-	}
 	feed.Revealed = l.state.Lsn
 	for _, e := range f.hidden {
 		if e.Version != 0 {

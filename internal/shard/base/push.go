@@ -3,7 +3,6 @@ package base
 import (
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -110,7 +109,7 @@ func (ps *pusher) send(f *feed, feed *wire.Feed, now time.Duration) {
 		f.gathered = f.gathered[:0] // Its bytes stay as they are until Tell has copied them.
 	}
 	feed.After, feed.Through, feed.Resolved = f.sent, l.state.Lsn, l.watermarkFor(f.shard)
-	feed.Invalidates = feed.Invalidates && now < f.marksUntil() && !version.Behind(l.term.View().Format)
+	feed.Invalidates = feed.Invalidates && now < f.marksUntil()
 	if feed.Invalidates {
 		feed.Leader, feed.Prompt, f.invalidating = l.timeline, true, l.state.Lsn
 	}

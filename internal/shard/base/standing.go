@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func (s *standing) covers(f *feed) bool { return s != nil && slices.Contains(s.h
 // already, or if so many writes wait behind it that one mark saves the lane as many acknowledgements.
 func (st *standingMarks) sharesMark(w *write, f *feed) bool {
 	waiters, _ := w.guard.Waiters()
-	return w.standing.covers(f) || waiters >= minWaiters && !version.Behind(st.leader.term.View().Format)
+	return w.standing.covers(f) || waiters >= minWaiters
 }
 
 // heir returns the write that is to have the marks next, or nil. It must be the very next in the line, since
@@ -55,7 +54,7 @@ func (st *standingMarks) sharesMark(w *write, f *feed) bool {
 func (st *standingMarks) heir(w *write) *write {
 	l := st.leader
 	behind := w.guard.Behind()
-	if behind == nil || version.Behind(l.term.View().Format) || w.standing != nil && l.term.Now() >= w.standing.until {
+	if behind == nil || w.standing != nil && l.term.Now() >= w.standing.until {
 		return nil
 	}
 	next, _ := behind.Owner.(*write)

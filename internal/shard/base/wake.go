@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -66,8 +65,5 @@ func (s *wakes) refuseForNow(f *feed) {
 }
 
 func (s *wakes) wake(f *feed) {
-	l := s.leader
-	if !version.Behind(l.term.View().Format) {
-		l.term.Call(f.shard, &wire.Request{Op: &wire.Request_Wake{Wake: true}}, wakeInterval, func(*wire.Reply) {})
-	}
+	s.leader.term.Call(f.shard, &wire.Request{Op: &wire.Request_Wake{Wake: true}}, wakeInterval, func(*wire.Reply) {})
 }

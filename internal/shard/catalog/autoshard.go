@@ -31,7 +31,7 @@ type watched struct {
 // autoshard begins at most one change at a time, so that the next is judged with this one's shards counted.
 func (l *leader) autoshard(e *edit) {
 	options := l.machine.options
-	if options.NoAutoReshard || !l.hasFormat4() || l.term.Now() < l.watches.due {
+	if options.NoAutoReshard || l.term.Now() < l.watches.due {
 		return
 	}
 	l.watches.due = l.term.Now() + options.Sizing.LookInterval()

@@ -73,9 +73,6 @@ func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 	random, history := l.term.Rand(), from.History()
 	first := max(from.Version, l.ahead.Version, version, uint64(shard.FirstTermAfter(shard.GiveUpCount(l.term.Number())))) + uint64(jump(random))
 	era := &api.Era{Id: random.Uint64() | 1, Parent: history.CatalogEra(), After: from.Version, First: first}
-	if l.gaveUp() {
-		era.GivenUpBy = l.term.GivenUpBy()
-	}
 
 	// A shard may have logged a lost version of its plan or its table, and would take the catalog's for the older.
 	whole := from.Whole().CloneVT()

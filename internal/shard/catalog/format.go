@@ -1,18 +1,13 @@
 package catalog
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-// hasFormat4 reports whether the catalog may log what a program of data format 3 cannot read.
-func (l *leader) hasFormat4() bool { return l.ahead.Format >= version.Format4 }
 
 // Permit refuses a request that would have the catalog log what the cluster's data format lacks.
 // What a node says of itself always passes, and the leader logs only as much of that as the format has.
@@ -20,17 +15,7 @@ func Permit(format uint32, req *wire.CatalogRequest) *api.Error {
 	if req.GetHeartbeat() != nil || req.GetJoin() != nil {
 		return nil
 	}
-	return cmp.Or(version.Permit(format, req), schema.PermitAlter(format, req.GetAlter()))
-}
-
-// settingsAt returns the settings that a node reports, as far as a data format has them.
-// The node goes on reporting the rest, which so takes effect when the format rises.
-func settingsAt(format uint32, n *api.Node) *api.Node {
-	if n.GetIndexNode() && version.Behind(format) {
-		n = n.CloneVT()
-		n.IndexNode = false
-	}
-	return n
+	return version.Permit(format, req)
 }
 
 // raiseFormat takes the cluster to the newest data format that every node knows.

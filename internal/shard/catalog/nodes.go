@@ -17,13 +17,9 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		var fresh bool
 		fresh, reply.Resend = l.roll.hear(heartbeat)
 		reply.Demands = l.roll.demands.sums()
-		// A node that is behind may have disowned an era of this very catalog.
-		if fresh && heartbeat.WantsEra && !slices.ContainsFunc(l.ahead.History().Eras, func(e *api.Era) bool { return e.First > heartbeat.Version }) {
-			l.beginEra(l.ahead)
-		}
 		l.outrunLostVersions(heartbeat.Reports)
 		if fresh && heartbeat.Moved != nil {
-			l.change(func(e *edit) { relocate(e, n, settingsAt(e.format, heartbeat.Moved)) })
+			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
 		}
 		if fresh && heartbeat.Incarnation != n.Incarnation {
 			l.change(func(e *edit) { noteIncarnation(e.node(n.Id), heartbeat.Incarnation) })
@@ -66,7 +62,7 @@ func (l *leader) join(r *shard.Request, join *wire.Join) {
 
 // admit returns a store's node id, and makes the node if it is new.
 func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
-	n := settingsAt(e.format, join.Node)
+	n := join.Node
 	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
 		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
 	}

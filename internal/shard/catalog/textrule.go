@@ -18,8 +18,8 @@ const spellingsFailure = "it still tells composed accents from combining ones"
 
 // chooseTextRule fixes how a new index compares text. Its rebuilds keep that, and so does its restore
 // from a backup: under another rule, two records that it had accepted could be duplicates, and fail the build.
-func (l *leader) chooseTextRule(def *api.IndexDefinition, restored bool) {
-	def.Normalized = def.CaseInsensitive && l.hasFormat4() && (def.Normalized || !restored)
+func chooseTextRule(def *api.IndexDefinition, restored bool) {
+	def.Normalized = def.CaseInsensitive && (def.Normalized || !restored)
 }
 
 // mustNormalize waits for data format 5, since an older leader of the catalog would cancel the shadow.

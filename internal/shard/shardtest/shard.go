@@ -415,8 +415,6 @@ func (t *term) Number() api.Term { return t.number }
 
 func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
 
-func (t *term) GivenUpBy() uint64 { return 0 }
-
 func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
 
 func (t *term) HasReplicaDown(id api.ShardID) bool {

@@ -73,7 +73,6 @@ func (j Job) Run(ctx context.Context) (Totals, error) {
 		entries = append(entries, &api.VerifyRequest{Shard: r.Shard})
 	}
 	for i, span := range schema.SplitSpan(j.Table, schema.Segment(0, 1)) {
-		// A node of data format 3 ignores the span and goes by the shard, which is the same until the upgrade has ended.
 		records = append(records, &api.VerifyRequest{Span: span, Shard: j.Table.Ranges[i].Shard})
 	}
 	err := w.all(ctx, entries, &w.totals.Entries)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
@@ -46,11 +45,6 @@ func declare(dir string, origin fingerprint.Origin) (name string, err error) {
 	}
 	if err := mark.Adopt(); err != nil {
 		return "", err
-	}
-	if f.Format < version.Format4 {
-		if err := fingerprint.NoteRuns(f.LogDir(), fingerprint.AnyRun); err != nil {
-			return "", err
-		}
 	}
 	return f.Name, fingerprint.ForgetSegment(f.LogDir())
 }

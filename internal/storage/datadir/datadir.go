@@ -185,7 +185,8 @@ func (f *Dir) load(name string) error {
 	err := f.readEither(identityFile, func(text []byte) bool {
 		f.Identity = Identity{}
 		err := json.Unmarshal(text, &f.Identity)
-		known := version.Known.Check(f.Format) == nil
+		// Earlier releases gave every new directory format 3, until it joined.
+		known := version.Known.Check(f.Format) == nil || f.Format == version.Format3 && f.Blank()
 		if !known {
 			otherFormat = max(otherFormat, f.Format)
 		}

@@ -63,15 +63,12 @@ func (f *Dir) OpenFingerprint() (*fingerprint.File, error) {
 	return mark, nil
 }
 
-// needsFingerprint says whether the store must have been given a fingerprint. Before format 4 it may have been written
-// by a release that makes none. A store that has lost its whole log is not asked for the fingerprint that lay beside it:
-// it counts as damaged, so its replicas already vouch for nothing.
+// needsFingerprint says whether the store must have been given a fingerprint. One that has lost its whole log is not asked
+// for the fingerprint that lay beside it: it counts as damaged, so its replicas already vouch for nothing.
 func (f *Dir) needsFingerprint() fingerprint.Need {
 	switch {
 	case f.Blank() || !f.mayHaveLog():
 		return fingerprint.Unneeded
-	case f.Format < version.Format4:
-		return fingerprint.Wanted
 	case f.Format < version.Format5:
 		return fingerprint.Required
 	}

@@ -17,7 +17,6 @@ func TestAStoreWithoutAFingerprintIsACopyOnlyIfItMustHaveOne(t *testing.T) {
 		blank, noLog, copied bool
 	}{
 		"of data format 4":        {format: version.Format4, copied: true},
-		"of data format 3":        {format: version.Format4 - 1, copied: true},
 		"crashed while it joined": {format: version.Format4, blank: true},
 		"has lost its log":        {format: version.Format4, noLog: true},
 	} {
@@ -51,7 +50,7 @@ func TestAStoreWithoutAFingerprintIsACopyOnlyIfItMustHaveOne(t *testing.T) {
 			demand("after a crash while it made its fingerprint", c.copied)
 
 			_, err = f.OpenFingerprint()
-			if must(t, err); (len(f.Damage) > 0) != (c.copied && c.format >= version.Format4) {
+			if must(t, err); (len(f.Damage) > 0) != c.copied {
 				t.Errorf("it reports as damage %v", f.Damage)
 			}
 			makeLog()

@@ -8,12 +8,11 @@
 // describes a file that is gone. The replacement is one rename, so that after a crash there is either the old fingerprint
 // or the new one, and both fit.
 //
-// Four kinds of copy need more than that:
+// Three kinds of copy need more than that:
 //
 //	twin.go            one on a file system without birth times or lasting inodes
 //	raftlog.Rewritten  one of the last seconds, which the node could not see being made
 //	left.go            the original that a move has left behind, which tenure.go names if it has run since
-//	runs.go            one from while an older program ran
 //
 // The file lies in the Raft log's directory, because it is the log that must not go back, and the log may have a volume
 // of its own. Programs that know nothing of fingerprints ignore it. model/copies.pml checks how a node uses it.
@@ -57,8 +56,6 @@ type Need uint8
 const (
 	// Unneeded is for a store that has no log to go back on. It counts as Own.
 	Unneeded Need = iota
-	// Wanted is for a store that a release without fingerprints may have written. It is unproven.
-	Wanted
 	// Required is for a store that was given one. It counts as Copied.
 	Required
 	// Spared is Required, for a store whose every fingerprint has had a spare, which may stand in for it.
@@ -126,8 +123,7 @@ func Open(dir string, need Need) (*File, error) { return open(dir, need, identif
 func open(dir string, need Need, identify func(string) (identity, error)) (*File, error) {
 	f := &File{path: filepath.Join(dir, Name), identify: identify}
 	data, err := os.ReadFile(f.path)
-	if missing := errors.Is(err, fs.ErrNotExist); missing && need < Required {
-		f.unproven = need == Wanted
+	if missing := errors.Is(err, fs.ErrNotExist); missing && need == Unneeded {
 		return f, nil
 	} else if err != nil && !missing {
 		return nil, err

@@ -20,7 +20,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
@@ -171,7 +170,7 @@ func (f *Backfiller) beginChunk(s *scanner, finish func()) {
 	}
 	s.rows = min(max(chunkGrowth*s.rows, firstChunkRows), s.scale*f.chunkRows)
 	c := &chunk{table: f.shard.Table(), cursor: s.cursor, rows: s.rows, bytes: s.scale * maxChunkBytes, scale: s.scale}
-	c.lsn, c.packed = f.shard.Position().Lsn, !version.Behind(f.term.View().Format)
+	c.lsn = f.shard.Position().Lsn
 	if s.alone {
 		c.bytes = retryChunkBytes
 	}

@@ -46,7 +46,6 @@ const (
 type chunk struct {
 	table      *api.Table
 	deliveries []*delivery
-	packed     bool    // The cluster's data format has packed parts.
 	lsn        api.LSN // when the first slice was read
 	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
 	cursor, limit []byte
@@ -129,7 +128,7 @@ func (c *chunk) makeParts() (all bool) {
 			} else if entries >= c.scale*sliceEntries {
 				return false
 			}
-			part := chunkPart{gathered.Chunk(c.packed), gathered.Len()}
+			part := chunkPart{gathered.Chunk(), gathered.Len()}
 			part.Lsn, d.parts[r.Shard], entries = c.lsn, part, entries+part.entries
 			delete(d.gathered, r.Shard)
 			gathered.Reset()

@@ -357,7 +357,7 @@ func (a *attempt) refuseSecondGain() bool {
 				catalog := a.home.term.View()
 				at := catalog.Shard(e.Shard)
 				index := topology.Build(catalog.Table(at.GetTable()), at.GetBuild())
-				refusal := shard.Duplicate(catalog, index.GetName(), text, min(item, other))
+				refusal := shard.Duplicate(index.GetName(), text, min(item, other))
 				s.vote.Outcomes = append(s.vote.Outcomes, &wire.TxnOutcome{Item: max(item, other), Refusal: refusal})
 				return true
 			}

@@ -50,37 +50,6 @@ func TestOnlyNodesThatHoldReplicasOutnumberASide(t *testing.T) {
 	}
 }
 
-// The view has no API keys, so every key counts as revoked.
-func TestWhoTakesAnEraThatARevokedKeyHasBegun(t *testing.T) {
-	const key = 9
-	whole := func(version uint64, eras ...*api.Era) *api.Delta {
-		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1, Replica: 1}, {Node: 2, Replica: 2}, {Node: 3, Replica: 3}}, Eras: eras}
-		return &api.Delta{Version: version, Nodes: []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}, Shards: []*api.Shard{catalog}}
-	}
-	for name, c := range map[string]struct {
-		gaveUp     []api.NodeID
-		led, taken bool
-	}{
-		"a node whose catalog works":         {nil, true, false},
-		"one that once took another give-up": {[]api.NodeID{4}, true, false},
-		"one that has taken this give-up":    {[]api.NodeID{2, 3}, true, true},
-		"one that returns":                   {nil, false, true},
-	} {
-		node := &teller{viewer: viewer{view: new(topology.View).Apply(whole(43))}}
-		a := New(node, Config{Node: &api.Node{Id: 1}, Expelled: func() { t.Errorf("%s sets its store aside", name) }}).(*agent)
-		if c.gaveUp != nil {
-			a.Excuse(&wire.Lost{Account: key, Nodes: c.gaveUp})
-		}
-		if c.led {
-			a.hear(&wire.Reply{})
-		}
-		era := whole(2<<32, &api.Era{Id: 7, After: 43, First: 2 << 32, GivenUpBy: key})
-		if a.hear(&wire.Reply{Result: &wire.Reply_Catalog{Catalog: &wire.CatalogReply{Delta: era}}}); (node.view.Version != 43) != c.taken {
-			t.Errorf("%s: taken is not %v", name, c.taken)
-		}
-	}
-}
-
 // The others had taken a change that only the log had, and lost power before their era began.
 func TestANodeThatWentOnJoinsTheNextRecoveryPoll(t *testing.T) {
 	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}}}
@@ -96,18 +65,17 @@ func TestANodeThatWentOnJoinsTheNextRecoveryPoll(t *testing.T) {
 	}
 }
 
-// Both sides have given nodes up. The winner of a tie stops too if the other stays, since that may count a silent node more. The view has no API keys, so every key counts as revoked.
+// Both sides have given nodes up. The winner of a tie stops too if the other stays, since that may count a silent node more.
 func TestGiveUpsBreakOnlyATie(t *testing.T) {
 	for name, c := range map[string]struct {
 		rivals               int
-		theyGaveUp, key      uint64
+		theyGaveUp           uint64
 		setAside, mustBeShut bool
 	}{
-		"fewer, which gave up less":           {2, 1, 0, false, false},
-		"as many, which gave up less":         {3, 1, 0, true, true},
-		"as many, under a key that's revoked": {3, 1, 9, false, true},
-		"as many, which gave up more":         {3, 3, 0, false, true},
-		"more, which gave up more":            {4, 3, 0, true, true},
+		"fewer, which gave up less":   {2, 1, false, false},
+		"as many, which gave up less": {3, 1, true, true},
+		"as many, which gave up more": {3, 3, false, true},
+		"more, which gave up more":    {4, 3, true, true},
 	} {
 		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}, Eras: []*api.Era{{Id: 5, After: 43, First: 2 << 32}}}
 		node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 2 << 32, Shards: []*api.Shard{catalog}})}}
@@ -116,7 +84,7 @@ func TestGiveUpsBreakOnlyATie(t *testing.T) {
 		a.ledUntil = rivalTime
 		for i := range c.rivals {
 			first := c.theyGaveUp << 32
-			a.compare(api.NodeID(4+i), &wire.History{Eras: []*api.Era{{Id: 7, After: 43, First: first, GivenUpBy: c.key}}, Version: first, Led: true})
+			a.compare(api.NodeID(4+i), &wire.History{Eras: []*api.Era{{Id: 7, After: 43, First: first}}, Version: first, Led: true})
 		}
 		if a.judgeFork(); setAside != c.setAside || a.outnumbered != c.mustBeShut {
 			t.Errorf("three nodes meet %s: set aside is %v, and outnumbered %v", name, setAside, a.outnumbered)
@@ -135,18 +103,4 @@ func TestAnOldDiskGivesWayThoughItCountsAReplacedStore(t *testing.T) {
 	}
 	a.judgeFork()
 	xfail.Known(t, "a forked disk that counts a replaced store waits for an operator", waits)
-}
-
-// It was bound by the recovery poll of the node that took the give-up. Deaf to its own catalog, it would soon take the era after all.
-func TestANodeThatDisownsAnEraIsNoLongerBoundForIt(t *testing.T) {
-	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
-	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 43, Shards: []*api.Shard{catalog}})}}
-	a := New(node, Config{Node: &api.Node{Id: 4}}).(*agent)
-	a.ledUntil = rivalTime
-	a.bind([]api.NodeID{3, 4})
-	next := catalog.CloneVT()
-	next.Eras = []*api.Era{{Id: 7, After: 43, First: 2 << 32, GivenUpBy: 9}}
-	if a.hearNews(3, &api.Delta{Version: 2 << 32, Shards: []*api.Shard{next}}); a.heeded != nil || node.view.Version != 43 {
-		t.Errorf("it heeds only %v, at version %d", a.heeded, node.view.Version)
-	}
 }

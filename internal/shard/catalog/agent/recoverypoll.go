@@ -266,13 +266,6 @@ func (a *agent) unbind() {
 
 // Excuse also ends an earlier confirmation, since the replicas that are left may have fallen behind since.
 func (a *agent) Excuse(lost *wire.Lost) {
-	giveUp := &wire.Lost{Account: lost.Account} // It names only the catalog's replicas, since a node may return and get another.
-	for _, m := range a.env.View().Shard(api.CatalogShard).GetMembers() {
-		if lost.Includes(m) {
-			giveUp.Replicas = append(giveUp.Replicas, m.Replica)
-		}
-	}
-	a.env.StoreGiveUp(giveUp)
 	for _, node := range lost.Nodes {
 		a.excused[node] = true
 	}

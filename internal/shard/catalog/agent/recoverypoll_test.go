@@ -18,14 +18,12 @@ type viewer struct {
 	giveUp *wire.Lost
 }
 
-func (v *viewer) View() *topology.View          { return v.view }
-func (v *viewer) SetView(view *topology.View)   { v.view = view }
-func (*viewer) Now() time.Duration              { return 0 }
-func (*viewer) SetStanding(*shard.Standing)     {}
-func (*viewer) InheritedBinding() []api.NodeID  { return nil }
-func (v *viewer) StoreGiveUp(giveUp *wire.Lost) { v.giveUp = giveUp }
-func (v *viewer) LastGiveUp() *wire.Lost        { return v.giveUp }
-func (*viewer) Offload(_, _ func())             {}
+func (v *viewer) View() *topology.View         { return v.view }
+func (v *viewer) SetView(view *topology.View)  { v.view = view }
+func (*viewer) Now() time.Duration             { return 0 }
+func (*viewer) SetStanding(*shard.Standing)    {}
+func (*viewer) InheritedBinding() []api.NodeID { return nil }
+func (*viewer) Offload(_, _ func())            {}
 
 func TestANodeThatIsBoundTakesOnlyTheEraThatItIsBoundFor(t *testing.T) {
 	const member, other, recoveryPolled = 2, 3, 43

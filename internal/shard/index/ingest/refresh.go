@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -99,10 +98,10 @@ func (in *Ingester) divide() {
 	}
 }
 
-// large reports whether the index has many pairs of shards, and all nodes know summaries.
+// large reports whether the index has many pairs of shards.
 func (in *Ingester) large() bool {
 	pairs := len(in.sources) * len(in.state.Index.Ranges)
-	return pairs > cmp.Or(in.options.ManyPairs, manyPairs) && !version.Behind(in.term.View().Format)
+	return pairs > cmp.Or(in.options.ManyPairs, manyPairs)
 }
 
 // tickRefreshes sends those that are due. Each span has its own phase of the wall clock, at which all

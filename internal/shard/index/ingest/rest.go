@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 )
 
@@ -96,7 +95,7 @@ func (in *Ingester) Wake(source int) { in.refresh(in.sources[source]) }
 func (in *Ingester) tickRest(now time.Duration) {
 	r, view := &in.rest, in.term.View()
 	tableVersion := view.Table(in.state.Table.Id).GetVersion()
-	if tableVersion != r.tableVersion || in.advanced || in.hasDuties() || version.Behind(view.Format) {
+	if tableVersion != r.tableVersion || in.advanced || in.hasDuties() {
 		r.tableVersion, in.advanced = tableVersion, false
 		in.Use(false)
 	}

@@ -38,7 +38,7 @@ func TestAChunkIsReadForOnlyWhereAChangeMayHaveOvertakenIt(t *testing.T) {
 		}
 		m.Apply(wire.Encode(&wire.IndexCommand{Feed: feed}))
 
-		chunk, left := read.Chunk(true), 0
+		chunk, left := read.Chunk(), 0
 		chunk.Lsn, space.gets = 1, 0
 		m.Apply(wire.Encode(&wire.IndexCommand{Chunk: chunk}))
 		m.Scan(nil, nil, false, func(Entry) bool { left++; return true })

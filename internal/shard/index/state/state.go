@@ -162,8 +162,8 @@ func (p *Proposer) proposeEncoded(command []byte, done func(result any)) {
 // Hurry is that of shard.Term.
 func (p *Proposer) Hurry() { p.term.Hurry() }
 
-// ProposeFrom logs a command that a base shard has caused. It names the source by position for as long as that cannot
-// change, since nodes of data format 3 know no other way, and there is no cutover before format 4.
+// ProposeFrom logs a command that a base shard has caused. It names the source by position for as long as no cutover
+// can change that.
 func (p *Proposer) ProposeFrom(source api.ShardID, c *wire.IndexCommand, done func(result any)) {
 	p.nameSource(c, source)
 	p.Propose(c, done)

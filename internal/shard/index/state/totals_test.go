@@ -27,7 +27,7 @@ func TestAnAuditFindsTotalsThatAreWrongMissingOrExtra(t *testing.T) {
 		read.Add(&wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: 1})
 	}
 	for _, last := range []bool{false, true} { // A chunk that comes twice counts once.
-		chunk := read.Chunk(last)
+		chunk := read.Chunk()
 		m.Apply(wire.Encode(&wire.IndexCommand{Chunk: chunk}))
 	}
 	if totals := m.Totals(value(2)); totals.Count != 10 || totals.Sums(1)[0] != "245" {

@@ -159,7 +159,7 @@ func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.
 		known := slices.ContainsFunc(caughtUp, func(b state.Holder) bool { return bytes.Equal(b.Key, h.Key) })
 		if known && !bytes.Equal(h.Key, claim.Giver) && c.ingest.HasEntry(h) {
 			name := c.state.Index.Name
-			req.Fail(shard.Duplicate(c.env.View(), name, "another record has this value of unique index %q", name))
+			req.Fail(shard.Duplicate(name, "another record has this value of unique index %q", name))
 			return
 		}
 	}

@@ -79,7 +79,7 @@ func (w *Witness) lacksCopied(q *inquest) bool {
 // tickInquest asks the replicas of each source that is not accounted for.
 func (w *Witness) tickInquest() {
 	view, now := w.term.View(), w.term.Now()
-	if !w.state.Unconfirmed(w.term) || version.Behind(view.Format) {
+	if !w.state.Unconfirmed(w.term) {
 		w.inquest = nil
 		return
 	}

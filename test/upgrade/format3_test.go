@@ -1,47 +1,42 @@
 package upgrade
 
 import (
-	"errors"
+	"context"
+	"encoding/json"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
-	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
-	"github.com/ledgerline/ledgerline/record"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
-func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
+func TestAClusterOfFormat3IsToldItsWayAndUpgradesByIt(t *testing.T) {
 	t.Parallel()
-	old, this := oldRelease(t, version.FirstFormat), thisRelease(t)
-	f := startFleet(t, old, local.Config{})
+	old, between, this := oldRelease(t, version.Format3), oldRelease(t, version.Format5), thisRelease(t)
+	f := startUnconnected(t, old, local.Config{})
 	past := makePast(f, old.format)
 	f.gateway(0).do("PUT new", `{"key": ["id"], "shards": 3}`)
+	f.checkItIsToldTheWay(this, "status", "--addr", f.Addresses()[0])
+	for node, n := range f.Nodes() {
+		f.Terminate(node)
+		f.checkItIsToldTheWay(this, n.Argv[1:]...)
+		f.restartWith(node, between)
+		eventually(t, "the return of "+n.Name, func() bool {
+			return exec.CommandContext(t.Context(), between.program, "status", "--check", "--addr", f.Addresses()[node]).Run() == nil
+		})
+	}
+	f.awaitSavedFormat(between.format)
+	f.client = connect(t, f.Cluster)
 	load := startLoad(t, f.client)
 	install := func(node int, r release) {
 		f.install(node, r)
 		load.goOn()
 		past.check(f.gateway(node))
 	}
-
-	checkTheGoClientRefuses(t, f.client)
-	install(1, this)
-	checkFeaturesAreRefused(f.gateway(1))
-	f.changeSchema(1, "beside_one")
-	install(0, this) // The first node is the one that the catalog prefers as its leader.
-	f.changeSchema(0, "beside_two")
-	f.checkProbesBesideADeadNode()
-	checkLeadersRefuse(f.gateway(2))
-	past.check(f.gateway(2))
-	run(t, old.program, f.Cluster, "replicas", "verify")
-
-	install(0, old)
-	install(1, old)
-	awaitFormat(t, f.client, old.format)
-
 	for node := range f.Nodes() {
 		install(node, this)
 	}
@@ -60,6 +55,27 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	f.exportAfterAMerge(old.program, this.program)
 	f.queryWhileAnIndexIsResharded(old.program)
 	f.lookUpCombiningAccents(old.program)
+}
+
+func (f *fleet) checkItIsToldTheWay(r release, args ...string) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	said, err := exec.CommandContext(ctx, r.program, args...).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "data format 3 is too old") || !strings.Contains(string(said), commits[version.Format5]) {
+		f.t.Errorf("%q ends with %v: %s", args, err, said)
+	}
+}
+
+// awaitSavedFormat goes by the directories, which is what the next program will read.
+func (f *fleet) awaitSavedFormat(format uint32) {
+	for _, n := range f.Nodes() {
+		eventually(f.t, "the format of "+n.Name, func() bool {
+			var identity datadir.Identity
+			text, _ := os.ReadFile(filepath.Join(n.Dir, "identity.json"))
+			return json.Unmarshal(text, &identity) == nil && identity.Format == format
+		})
+	}
 }
 
 // changeSchema makes the ordinary changes to the catalog, which nodes of both releases must be able to apply.
@@ -81,25 +97,6 @@ func (f *fleet) changeSchema(node int, table string) {
 		f.t.Error("a table that does not exist was dropped")
 	}
 	must(f.t, f.client.Table(table).Drop(f.t.Context()))
-}
-
-// checkTheGoClientRefuses matters since the client sends its calls straight to the leaders, of whatever release.
-func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
-	needsUpgrade := &api.Error{Code: api.Error_INVALID, Reason: api.Error_NEEDS_UPGRADE}
-	if err := c.Table("orders").ExpireBy(t.Context(), "until"); !errors.Is(err, needsUpgrade) {
-		t.Errorf("expiry before the format has risen got %v", err)
-	}
-	_, err := c.Atomically(t.Context(), client.Delete(client.Fields{"id": 1}).In("orders"))
-	if !errors.Is(err, needsUpgrade) {
-		t.Errorf("a transaction before the format has risen got %v", err)
-	}
-	for merchant := range int64(4) {
-		match := record.Doc{}.With("merchant", record.Int(merchant))
-		_, err := c.Query(t.Context(), &api.QueryRequest{Table: "orders", Index: "open", Match: match, Count: true})
-		if !errors.Is(err, needsUpgrade) {
-			t.Errorf("a count before the format has risen got %v", err)
-		}
-	}
 }
 
 // checkTheOldCommand runs an old command line, and with it that release's Go client.
@@ -155,32 +152,4 @@ func (f *fleet) lookUpCombiningAccents(program string) {
 			f.t.Errorf("the old command looks up %+q, and finds %s", name, got)
 		}
 	}
-}
-
-// An operator may well give a node its new flag together with its new program.
-func TestANodeBecomesAnIndexNodeOnlyOnceTheFormatHasRisen(t *testing.T) {
-	t.Parallel()
-	old, this := oldRelease(t, version.FirstFormat), thisRelease(t)
-	var flagged atomic.Bool
-	f := startFleet(t, old, local.Config{Nodes: 4, Args: func(node int) []string {
-		if node == 3 && flagged.Load() {
-			return []string{"--index-node"}
-		}
-		return nil
-	}})
-	indexNodes := func(s *api.StatusReply) (count int) {
-		for _, n := range s.Nodes {
-			if n.Node.IndexNode {
-				count++
-			}
-		}
-		return count
-	}
-	flagged.Store(true)
-	for _, node := range []int{0, 1, 3} {
-		f.install(node, this)
-	}
-	awaitStatus(t, f.client, "four ordinary nodes", func(s *api.StatusReply) bool { return indexNodes(s) == 0 })
-	f.install(2, this)
-	awaitStatus(t, f.client, "an index node", func(s *api.StatusReply) bool { return indexNodes(s) == 1 })
 }

@@ -75,3 +75,5 @@ func TestARecoveryPollAwaitsAnEmptyNodeThatIsInUse(t *testing.T) {
 		t.Errorf("it awaits the nodes %v", awaited)
 	}
 }
+
+func (viewer) KeptCeiling() time.Time { return time.Time{} }

@@ -10,7 +10,7 @@ import (
 
 // NewSecret draws the secret for an API key, which is then created with its SHA-256 hash and its seed.
 func (c *Client) NewSecret(ctx context.Context) (secret string, seed []byte, _ error) {
-	if version.Lacks(c.view().Format, version.Format5) { // Some nodes may lack the call.
+	if version.Lacks(c.view().Format, version.DerivedSecrets) { // Some nodes may lack the call.
 		return auth.NewSecret(), nil, nil
 	}
 	reply, err := askFor(ctx, c, api.AdminClient.NewSecret, &api.NewSecretRequest{})

@@ -29,7 +29,7 @@ type holdable struct {
 }
 
 func holdables(view *topology.View) (all []holdable) {
-	byID := !version.Lacks(view.Format, version.Format5)
+	byID := version.Has(view.Format, version.HoldsByID)
 	if byID {
 		all = append(all, holdable{subject: &api.SetChanges{NewTables: true}, holds: newTables(view).GetHolds()})
 	}

@@ -102,7 +102,7 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 		if err != nil || failure != nil && view.History().CatalogEra() == *r.era {
 			return Restored{}, cmp.Or(failure, err)
 		}
-		if !version.Lacks(view.Format, version.Format5) {
+		if version.Has(view.Format, version.CursorIdentities) {
 			r.era = new(view.History().CatalogEra())
 		}
 		restored, err := r.serve(ctx, targets)
@@ -258,7 +258,7 @@ func (r *restore) changeUnfinished(ctx context.Context, t *target, req *api.Alte
 		if !made.GetRestoring() {
 			return nil
 		}
-		if !version.Lacks(view.Format, version.Format5) {
+		if version.Has(view.Format, version.ConditionalAlters) {
 			req.IfTable = made.Id
 		}
 		if _, err := r.client.Alter(ctx, req); !errors.Is(err, client.ErrNoIndex) {

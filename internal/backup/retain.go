@@ -26,7 +26,7 @@ func agreedTime(ctx context.Context, status StatusFunc) (time.Time, error) {
 	switch reply, err := status(ctx, &api.StatusRequest{}); {
 	case err != nil:
 		return time.Time{}, err
-	case version.Lacks(reply.Format, version.Format6):
+	case version.Lacks(reply.Format, version.TimeCeiling):
 		return time.Now(), nil
 	case reply.AgreedTimeMs == 0:
 		return time.Time{}, api.Errorf(api.Error_UNAVAILABLE, "the catalog has yet to compare the nodes' clocks")

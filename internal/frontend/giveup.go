@@ -150,7 +150,7 @@ func (a admin) Trail(ctx context.Context, req *api.TrailRequest) (*api.TrailRepl
 	if err != nil {
 		return nil, err
 	}
-	if err := version.Require(b.Host.View().Format, version.Format5, "listing partial transactions"); err != nil {
+	if err := version.Require(b.Host.View().Format, version.TransactionTrails, "listing partial transactions"); err != nil {
 		return nil, err
 	}
 	if s := b.Host.View().Shard(req.Shard); s == nil || s.Kind != api.Shard_BASE {

@@ -15,7 +15,7 @@ type ownHTTPBackend struct{ httpBackend }
 // That waits for data format 5, or during an upgrade an answer would depend on which node had taken the call.
 func (h ownHTTPBackend) absentAsNull(conditions ...*api.Condition) {
 	for _, c := range conditions {
-		if b := h.backend.Load(); c != nil && b != nil && !version.Lacks(b.Host.View().Format, version.Format5) {
+		if b := h.backend.Load(); c != nil && b != nil && version.Has(b.Host.View().Format, version.AbsentAsNull) {
 			expr.AbsentAsNull(c)
 		}
 	}

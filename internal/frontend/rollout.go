@@ -83,7 +83,7 @@ func (s *Server) neededNodes() ([]api.NodeID, error) {
 
 func (s *Server) askNeededNodes(format uint32) ([]api.NodeID, error) {
 	// During an upgrade the catalog's leader may not know the question, or may overlook some nodes. Any release gives its status.
-	if version.Lacks(format, version.Format5) {
+	if version.Lacks(format, version.NeededNodes) {
 		question := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
 		reply, err := s.askCatalog(context.Background(), probeTimeout, question)
 		return catalog.NeededNodes(reply.GetStatus()), err

@@ -19,7 +19,7 @@ func (a admin) NewSecret(ctx context.Context, _ *api.NewSecretRequest) (*api.New
 		return nil, err
 	}
 	key, view := a.Certs.DerivationKey(), b.Host.View()
-	if key == nil || version.Lacks(view.Format, version.Format5) || a.somePeerDerivesOtherwise(ctx, view) {
+	if key == nil || version.Lacks(view.Format, version.DerivedSecrets) || a.somePeerDerivesOtherwise(ctx, view) {
 		return &api.NewSecretReply{Secret: auth.NewSecret()}, nil
 	}
 	secret, seed := auth.NewDerivedSecret(key)

@@ -54,7 +54,7 @@ func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
 			"the directory therefore counts as a copy after each reboot")
 	}
-	if n.beforeFormat6() { // The last release would look for a watermark in the segment that is noted, which a copy lacks.
+	if n.keepsOldLog() { // The last release would look for a watermark in the segment that is noted, which a copy lacks.
 		return fingerprint.ForgetSegment(n.dataDir.LogDir())
 	}
 	return nil
@@ -71,7 +71,8 @@ func (n *node) noteOriginal() {
 	}
 }
 
-func (n *node) beforeFormat6() bool { return n.savedFormat.Load() < version.Format6 }
+// keepsOldLog reports whether the node may still go back to the last release, which must find the log as it expects.
+func (n *node) keepsOldLog() bool { return version.Lacks(n.savedFormat.Load(), version.TwoEndSlots) }
 
 // logClock returns the clock for the log's deadlines, or nil if the log can have none.
 func (n *node) logClock() func() time.Time {
@@ -108,7 +109,7 @@ func (n *node) guardAgainstRestores(logs *raftlog.Store, dated bool) {
 
 // noteSegment also leaves what the last release would look for, while the node can still go back to that.
 func (n *node) noteSegment(path string) error {
-	if n.beforeFormat6() {
+	if n.keepsOldLog() {
 		if err := fingerprint.Watermark(path); err != nil {
 			return err
 		}

@@ -58,7 +58,7 @@ func (c *call) alter(req *api.AlterRequest) error {
 	if req.GetCreateTable() == nil {
 		req.SeenVersion = c.backend.CatalogVersion()
 	}
-	if !version.Lacks(c.backend.Format(), version.Format5) {
+	if version.Has(c.backend.Format(), version.ConditionalAlters) {
 		if req.IfTable = c.subject.GetId(); !c.changed {
 			req.IfTableVersion = c.subject.GetVersion()
 		}
@@ -85,7 +85,7 @@ func (c *call) switchStream(t table, changes []*api.AlterRequest) error {
 		}
 		change := changes[0].CloneVT()
 		names := len(change.GetSetLabels().GetSet()) > 0
-		if names && !version.Lacks(c.backend.Format(), version.Format5) {
+		if names && version.Has(c.backend.Format(), version.ConditionalAlters) {
 			c.identifyAs(change, namingOfStream)
 		}
 		switch err := c.alter(change); {

@@ -303,7 +303,7 @@ func (r *createTableRequest) table(createdMs int64, format uint32) (*api.CreateT
 
 // takeNamesAsPlain keeps a new index from reading a name with a dot or a bracket as a path, once every node can honour that.
 func takeNamesAsPlain(key []string, def *api.IndexDefinition, format uint32) {
-	def.PlainNames = (schema.HasDots(key, def) || schema.CheckNewIndex(def) != nil) && !version.Lacks(format, version.Format5)
+	def.PlainNames = (schema.HasDots(key, def) || schema.CheckNewIndex(def) != nil) && version.Has(format, version.PlainNames)
 }
 
 func (r *createTableRequest) addIndexes(t *api.CreateTable, k keySchema) error {

@@ -66,7 +66,7 @@ func (c *call) stampByToken(token string) (err error) {
 // It returns 0 for any other request.
 func (c *call) firstInvocation() uint64 {
 	invocation, err := uuid.Parse(c.request.Header.Get(invocationHeader))
-	if err != nil || IsRetry(c.request) || version.Lacks(c.backend.Format(), version.Format5) {
+	if err != nil || IsRetry(c.request) || version.Lacks(c.backend.Format(), version.Invocations) {
 		return 0
 	}
 	return schema.Hash(invocation[:]) | 1

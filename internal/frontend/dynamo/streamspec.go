@@ -56,9 +56,9 @@ func (s *streamSpec) label(others labelled, createdMs int64, ownsFeed bool, form
 	shards, _ := strconv.Atoi(others.get(shardsTag)) // Without the tag there is one shard.
 	shards = min(max(shards, 1), maxStreamShards)
 	value := fmt.Sprintf("%s %d %d %t", *s.StreamViewType, shards, createdMs, ownsFeed)
-	if !version.Lacks(format, version.Format6) {
+	if version.Has(format, version.LongStreamPasts) {
 		value += schema.LongPastMark
-	} else if !version.Lacks(format, version.Format5) {
+	} else if version.Has(format, version.ShortStreamPasts) {
 		value += schema.ShortPastMark
 	}
 	return &api.Label{Name: streamLabel, Value: value}

@@ -88,7 +88,7 @@ func (r *Reader) Bind(view *topology.View) error {
 	table, err := r.Source(view)
 	if err == nil {
 		r.cluster, r.table = view.Cluster, table.Id
-		r.divides = r.req.MaxReplyBytes != 0 && r.req.Backup == nil && !version.Lacks(view.Format, version.Format5)
+		r.divides = r.req.MaxReplyBytes != 0 && r.req.Backup == nil && version.Has(view.Format, version.DividedCommits)
 	}
 	return err
 }

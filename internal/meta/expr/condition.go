@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -50,7 +51,7 @@ func (e *Evaluator) holds(c *api.Condition) bool {
 	}
 	first := c.Operands[0]
 	subject := first
-	if first.Op == api.Operand_OR_ELSE && e.hasFormat6() { // AbsentAsNull puts that round the path, for some operators.
+	if first.Op == api.Operand_OR_ELSE && e.mayUse(version.OnePathSyntax) { // AbsentAsNull puts that round the path, for some operators.
 		subject = first.Operands[0]
 	}
 	if subject.Op != api.Operand_PATH {
@@ -85,7 +86,7 @@ func (e *Evaluator) shortValues(dst []record.Value, field string) []record.Value
 	if !strings.Contains(field, "[") {
 		return e.dottedValues(dst, field)
 	}
-	if !e.hasFormat6() {
+	if !e.mayUse(version.OnePathSyntax) {
 		if named := e.dottedValues(dst, field); len(named) > len(dst) {
 			return named
 		}

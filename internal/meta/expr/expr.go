@@ -48,8 +48,7 @@ type Evaluator struct {
 	pauses int
 }
 
-func (e *Evaluator) hasFormat5() bool { return !version.Lacks(e.Format, version.Format5) }
-func (e *Evaluator) hasFormat6() bool { return !version.Lacks(e.Format, version.Format6) }
+func (e *Evaluator) mayUse(f version.Feature) bool { return version.Has(e.Format, f) }
 
 func (e *Evaluator) begin(doc record.Doc) { e.doc, e.limit, e.pauses = doc, e.Work+MaxWork+len(doc), 0 }
 

@@ -4,6 +4,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 	"github.com/ledgerline/ledgerline/record/decimal"
 )
@@ -71,7 +72,7 @@ func (e *Evaluator) size(v record.Value) (record.Value, *api.Error) {
 		n = utf8.RuneCount(v.Raw())
 	case kind == record.KindBytes:
 		n = len(v.Raw())
-	case v.IsSet(), v.IsEmptySet() && e.hasFormat5():
+	case v.IsSet(), v.IsEmptySet() && e.mayUse(version.EmptySets):
 		n = len(v.Members())
 	case kind == record.KindList:
 		for range v.Items() {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -49,7 +50,7 @@ func appendValues(dst []record.Value, doc record.Doc, path string, listsOnTheWay
 }
 
 func (e *Evaluator) dottedValues(dst []record.Value, path string) []record.Value {
-	dst, passed := appendValues(dst, e.doc, path, !e.hasFormat6())
+	dst, passed := appendValues(dst, e.doc, path, !e.mayUse(version.OnePathSyntax))
 	e.spend(passed)
 	return dst
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -102,7 +103,7 @@ func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, err
 	if err := record.Check(doc); err != nil {
 		return nil, err
 	}
-	if e.hasFormat5() && u.root.madeSet() && !slices.ContainsFunc(w.Actions, isDotted) && len(inner) == 0 {
+	if e.mayUse(version.StrictUpdates) && u.root.madeSet() && !slices.ContainsFunc(w.Actions, isDotted) && len(inner) == 0 {
 		const text = "the update would leave a map whose only key is %s, with a list of one type, and Ledgerline reserves that for sets"
 		return nil, invalid(text, record.SetName)
 	}
@@ -116,7 +117,7 @@ func isDotted(a *api.Action) bool { return a.Path.Dotted != "" }
 // setsTwice reports whether an action creates a value at or under a path that is also the name of a field to set.
 // In a record that has neither, the name and the path lead to two places, so their overlap would go unnoticed.
 func (u *updater) setsTwice(a *api.Action, set record.Doc) bool {
-	if a.Op != api.Action_SET && a.Op != api.Action_ADD || !u.hasFormat5() || !strings.Contains(a.Path.Dotted, ".") {
+	if a.Op != api.Action_SET && a.Op != api.Action_ADD || !u.mayUse(version.StrictUpdates) || !strings.Contains(a.Path.Dotted, ".") {
 		return false
 	}
 	if u.dottedFields == nil {
@@ -324,7 +325,7 @@ func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.V
 		return nil, invalid(text).Because(api.Error_WRONG_KIND)
 	case !isSet:
 		return nil, invalid("only a number or a set can be added, and only a set deleted, and not %v", operand.Kind()).Because(api.Error_WRONG_KIND)
-	case old != nil && (!old.IsEmptySet() || !u.hasFormat5()) && KindName(old) != KindName(operand):
+	case old != nil && (!old.IsEmptySet() || !u.mayUse(version.EmptySets)) && KindName(old) != KindName(operand):
 		return nil, invalid("its kind is %s, and not %s", KindName(old), KindName(operand)).Because(api.Error_WRONG_KIND)
 	case !u.spendOn(old, operand):
 		return nil, errSpent

@@ -111,12 +111,12 @@ func (x *Index) OrderBit() uint64 {
 }
 
 // Exact reports whether the page is part of a walk that must notice the rows which cross its cursors.
-func (p *Plan) Exact() bool { return p.exact && !version.Lacks(p.Format, version.Format6) }
+func (p *Plan) Exact() bool { return p.exact && version.Has(p.Format, version.ExactWalks) }
 
 // SetFormat takes the data format as a shard's node knows it. If the shard records moves, an earlier leader has known of format 6.
 func (p *Plan) SetFormat(format uint32, recordsMoves bool) {
 	if p.Format = format; recordsMoves {
-		p.Format = max(format, version.Format6)
+		p.Format = max(format, uint32(version.ExactWalks))
 	}
 }
 

@@ -32,12 +32,8 @@ var released = map[uint32]func() record{
 	Format5: sync.OnceValue(func() record { return readRecord(format5) }),
 }
 
-// Lacks reports whether a cluster has yet to rise to the needed format. A copy of the catalog that is still empty has
-// format 0, and nothing can be sent by it anyway.
-func Lacks(format, needed uint32) bool { return format >= Format4 && format < needed }
-
 // Gated reports whether Permit and Strip have anything to do at a format.
-func Gated(format uint32) bool { return Lacks(format, Format6) }
+func Gated(format uint32) bool { return format >= Format4 && format < Format6 }
 
 // Permit refuses a request that uses anything which a cluster's data format lacks.
 // At the newest format that costs one comparison.
@@ -53,18 +49,18 @@ func Permit(format uint32, request proto.Message) *api.Error {
 	for Gated(needed) && released[needed]().firstUnknown(request.ProtoReflect()) == name {
 		needed++
 	}
-	return Require(format, needed, strconv.Quote(name))
+	return Require(format, Feature(needed), strconv.Quote(name))
 }
 
-// Require refuses a feature in a cluster that lacks the needed format. It is for the few features that Permit
+// Require refuses a feature in a cluster that lacks it. It is for the few features that Permit
 // cannot see, because they give an old field a value that used to be refused, or to mean something else.
-func Require(format, needed uint32, feature string) *api.Error {
-	if !Lacks(format, needed) {
+func Require(format uint32, needed Feature, name string) *api.Error {
+	if Has(format, needed) {
 		return nil
 	}
 	const text = "%s needs data format %d, and the cluster is still at format %d: " +
 		"upgrade every node first; `ledgerline status` names those that are left"
-	return api.Errorf(api.Error_INVALID, text, feature, needed, format).Because(api.Error_NEEDS_UPGRADE)
+	return api.Errorf(api.Error_INVALID, text, name, needed, format).Because(api.Error_NEEDS_UPGRADE)
 }
 
 // Strip clears the fields that a cluster's data format lacks, at any depth. It is for what this program adds by itself

@@ -56,7 +56,7 @@ func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.Que
 	if _, _, err := d.indexOf(b.context(), req); err != nil { // A new client has yet to learn the format.
 		return nil, err
 	}
-	req.Total = !version.Lacks(d.View().Format, version.Format5)
+	req.Total = version.Has(d.View().Format, version.ExactCounts)
 	if !req.Total && req.Cursor != "" {
 		return d.countPages(b, req)
 	}
@@ -233,7 +233,7 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 	}
 	s.page.Count, s.at.inTable = uint64(total.Count), inTable
 	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
-		if version.Lacks(s.View().Format, version.Format5) {
+		if version.Lacks(s.View().Format, version.ExactCounts) {
 			s.page.Count, s.at.inTable, s.page.Inexact = 0, nil, true
 		}
 		s.page.Cursor = s.at.encode(s.req)

@@ -14,7 +14,7 @@ func permit(view *topology.View, req *api.NativeRequest) *api.Error {
 	if !version.Gated(view.Format) {
 		return nil
 	}
-	if req.Query.GetInexact() && version.Lacks(view.Format, version.Format6) { // Until then every walk is.
+	if req.Query.GetInexact() && version.Lacks(view.Format, version.ExactWalks) { // Until then every walk is.
 		req.Query = req.Query.CloneVT()
 		req.Query.Inexact = false
 	}

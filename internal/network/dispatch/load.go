@@ -52,7 +52,7 @@ func (d *Dispatcher) Load(ctx context.Context, load Load) (left [][]byte, _ erro
 		return load.Records, err
 	}
 	// An older node would tell no version, and then keep the earlier records.
-	if refusal := version.Require(d.View().Format, version.Format6, "an import into an offline table"); refusal != nil && load.Replaces {
+	if refusal := version.Require(d.View().Format, version.TableLoads, "an import into an offline table"); refusal != nil && load.Replaces {
 		return load.Records, refusal
 	}
 	shards, err := rowsByShard(table, load.Records)

@@ -80,7 +80,7 @@ func (s *scan) sortAsInTable(rows []scanRow) {
 
 // readAmidMoves is readAtOnce, but lacks no row that moves from one shard to another.
 func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byte, _ error) {
-	if len(s.parts) == 1 || s.order.Local() || version.Lacks(s.View().Format, version.Format5) {
+	if len(s.parts) == 1 || s.order.Local() || version.Lacks(s.View().Format, version.MovedRows) {
 		return s.readAtOnce(ctx)
 	}
 	margin := lookback.Quick

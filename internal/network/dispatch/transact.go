@@ -52,7 +52,7 @@ func (d *Dispatcher) transact(
 			return target{}, refusalOfRetry(view, req, refusal)
 		}
 		// Once the call has been placed, a probe may be sending the request at any time.
-		if places == nil && !version.Lacks(view.Format, version.Format5) {
+		if places == nil && version.Has(view.Format, version.Invocations) {
 			sent.MaxReplyBytes, sent.Invocation = req.MaxReplyBytes, req.Invocation
 		}
 		if places = found; home < 0 {

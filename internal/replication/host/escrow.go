@@ -202,7 +202,7 @@ func (c *control) notePlannedStop(node api.NodeID, peer liveness.Peer) bool {
 	if !peer.Heard {
 		return stored
 	}
-	if peer.Escrowed != stored && !version.Lacks(c.View().Format, version.Format5) {
+	if peer.Escrowed != stored && version.Has(c.View().Format, version.StoredPlannedStops) {
 		ended := func(other api.NodeID) bool { return other == node || c.View().Node(other) == nil }
 		if c.meta.PlannedStops = slices.DeleteFunc(c.meta.PlannedStops, ended); peer.Escrowed {
 			c.meta.PlannedStops = append(c.meta.PlannedStops, node)

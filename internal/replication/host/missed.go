@@ -19,7 +19,7 @@ const reportMissedEvery, reportMissedTimes = 700 * time.Millisecond, 4
 // reportMissed is called when a peer goes down.
 func (c *control) reportMissed(node api.NodeID) {
 	// After a power cut every node misses peers, and has no links yet to its counterparts.
-	if c.Now() >= c.busyUntil || version.Lacks(c.View().Format, version.Format6) {
+	if c.Now() >= c.busyUntil || version.Lacks(c.View().Format, version.MissedPeers) {
 		return
 	}
 	since, counterparts := c.Peer(node).Since, c.counterparts()

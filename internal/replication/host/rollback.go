@@ -30,7 +30,7 @@ func (c *control) detectRollbacks(found *wire.NodeMeta) {
 
 // storeStamps stores what has been heard of each node that is or was a partner, so that it outlasts this process.
 func (c *control) storeStamps(done func()) {
-	if version.Lacks(c.savedFormat, version.Format6) {
+	if version.Lacks(c.savedFormat, version.StoredStamps) {
 		c.storeMeta(done)
 		return
 	}

@@ -62,7 +62,7 @@ func (c *control) tickRooms() {
 	h.rooms.peerSick.Store(c.monitor.PeerSick())
 	short := slices.ContainsFunc(h.workers, func(w *worker) bool { return w.room.Load() != nil })
 	// The last release knows only whether a node wants any leadership.
-	unsaid := short && version.Lacks(c.View().Format, version.Format6)
+	unsaid := short && version.Lacks(c.View().Format, version.LaneRooms)
 	if unsaid || h.links.AnyDetoured() || c.keeper.Opening(now) {
 		c.monitor.NoteUnready(now)
 	}

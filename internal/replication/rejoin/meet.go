@@ -170,7 +170,7 @@ func (m *Machine) lineage() *wire.Lineage {
 	return &wire.Lineage{
 		Restarts: m.log.Applied().Group.Restarts, Nonces: stored.Nonces,
 		Trusted: m.disk().Current && listed, GivenUp: m.phase == GivenUp,
-		Present: m.ofCatalog() && m.node.View().Format >= version.Format5 && !m.node.WasAbsent(),
+		Present: m.ofCatalog() && version.Has(m.node.View().Format, version.PresentMembers) && !m.node.WasAbsent(),
 	}
 }
 

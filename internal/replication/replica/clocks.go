@@ -25,7 +25,7 @@ type clocks struct {
 }
 
 func (t *term) asksForClocks() bool {
-	return t.r.meta.Kind == api.Shard_INDEX && !version.Lacks(t.View().Format, version.Format6)
+	return t.r.meta.Kind == api.Shard_INDEX && version.Has(t.View().Format, version.FollowerClocks)
 }
 
 func (t *term) AwaitClocks(done func()) {

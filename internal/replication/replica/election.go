@@ -255,7 +255,7 @@ func isHandOver(vote *wire.RaftMessage) bool { return string(vote.Context) == ha
 // keepOldPromise is for a replica that an older program may have run until some time. That program's leaders answer
 // lookups without a round while they have their followers' promises.
 func (r *replica) keepOldPromise(givenBy time.Duration) {
-	if r.set.View().Format < version.Format6 {
+	if version.Lacks(r.set.View().Format, version.FollowerClocks) {
 		r.promisedUntil = givenBy + oldPromiseTime
 	}
 }

@@ -34,7 +34,7 @@ func (r *replica) listPending(req *shard.Request) {
 		pendingValues = &wire.PendingValues{}
 	}
 	// An older program would take a part for the whole.
-	if !known || pendingValues == nil || pendingValues.MoreAfter != 0 && version.Lacks(r.set.View().Format, version.Format5) {
+	if !known || pendingValues == nil || pendingValues.MoreAfter != 0 && version.Lacks(r.set.View().Format, version.PendingValueLists) {
 		return
 	}
 	version.Strip(r.set.View().Format, pendingValues)

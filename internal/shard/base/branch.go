@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
@@ -91,7 +92,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 		}
 		// A transaction that has committed is held to no limit, though a merge may have brought its parts together.
 		committed := part.Write != nil && outcome.GetResult() != nil
-		if refusal := txn.CheckSize(size, b.step, b.hasFormat5()); refusal != nil && !committed {
+		if refusal := txn.CheckSize(size, b.step, b.mayUse(version.LargeTransactions)); refusal != nil && !committed {
 			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: refusal})
 			break
 		}
@@ -171,7 +172,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 type doubled struct{ bytes, mutations, claims int }
 
 func (b *branch) doubledOf(w *write) (d doubled) {
-	if c := w.commit; c != nil && b.hasFormat5() {
+	if c := w.commit; c != nil && b.mayUse(version.LargeTransactions) {
 		// Only one of the two is left out, which bounds the command. The other stands for the record that was read.
 		d.bytes = max(c.Undo.SizeVT(), len(c.Capture.GetChange().GetOld()))
 	}
@@ -189,7 +190,7 @@ func (b *branch) doubledOf(w *write) (d doubled) {
 			if e.Claimed {
 				d.claims++
 			}
-			if b.hasFormat5() { // Until then a replica may be unable to put several mutations into one piece.
+			if b.mayUse(version.LargeTransactions) { // Until then a replica may be unable to put several mutations into one piece.
 				d.mutations++
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (d *definer) followCatalog() {
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
 	table.Definitions = nil // Only backups need these.
 	command := &wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}
-	if l.hasFormat6() {
+	if l.mayUse(version.ExactWalks) {
 		command.RecordsMoves, command.MovedOrders = true, l.droppedOrders(table)|l.unrecordedOrders
 	}
 	l.propose(command, func(any) {

@@ -91,7 +91,7 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		}
 	}
 	timeout := min(w.req.Deadline-l.term.Now(), claimTimeout)
-	several := (count > 1 || w.inTransaction) && !version.Lacks(l.term.View().Format, version.Format5)
+	several := (count > 1 || w.inTransaction) && version.Has(l.term.View().Format, version.SeveralClaims)
 	for _, claim := range w.claims[:count] {
 		w.intend(claim)
 		failpoint.Hit("claim-sending")

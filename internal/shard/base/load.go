@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -80,7 +81,7 @@ func (ld *loader) load(req *shard.Request, done func()) {
 	}
 	t := &loadTable{
 		LoadRequest: op, shard: l.id, prepared: l.prepared, firstHash: l.firstHash, lastHash: l.lastHash, lastKey: l.state.LastKey,
-		patchBytes: l.options.PatchBytes, asRows: !l.hasFormat6(), command: &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline},
+		patchBytes: l.options.PatchBytes, asRows: !l.mayUse(version.TableLoads), command: &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline},
 	}
 	if !t.asRows {
 		t.command.Version = l.nextLSN()

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/moves"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -59,7 +60,7 @@ const beginMovesPause = 5 * time.Millisecond
 // A second command adds the orders of the commits that were on their way before the first.
 func (l *leader) beginRecordingMoves() {
 	lacks := !l.state.RecordsMoves || l.unrecordedOrders&^l.state.MovedOrders != 0
-	if !lacks || l.table == nil || l.beginningMoves || !l.hasFormat6() {
+	if !lacks || l.table == nil || l.beginningMoves || !l.mayUse(version.ExactWalks) {
 		return
 	}
 	l.beginningMoves = true

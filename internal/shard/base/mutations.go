@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -76,8 +77,8 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	for _, e := range before {
 		if next := entryUnder(after, valueOf(e)).Key; !bytes.Equal(e.Key, next) {
 			leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, e, b.widthOf(old, valueOf(e)))
-			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.hasFormat5()
-			leave.Reorders = next != nil && l.hasFormat5()
+			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.mayUse(version.MovedRows)
+			leave.Reorders = next != nil && l.mayUse(version.MovedRows)
 			leave.Amounts = b.amountsOf(e)
 			c.Mutations = append(c.Mutations, leave)
 			l.needMark(w, b, leave)
@@ -125,7 +126,7 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 	if b.Definition.Unique && len(put.Fields) > 0 {
 		put.Fields, put.Carries = nil, true
 	}
-	if !b.Definition.Unique && l.hasFormat6() {
+	if !b.Definition.Unique && l.mayUse(version.CountedEntrants) {
 		put.Enters, put.Remains = before.Key == nil, before.Key != nil
 	}
 	if put.Amounts = b.amountsOf(schema.Entry{}); stays {

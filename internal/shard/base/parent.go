@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -101,7 +102,7 @@ func (p *parent) answerPull(req *shard.Request) {
 		span := spanIn(step, step.Children, child)
 		e := &export{
 			table: l.table, first: span.First, last: span.Last, rows: rows, bytes: maxPullBytes,
-			divides: l.hasFormat5(), lsn: l.state.Lsn, pulled: &wire.Pulled{To: to},
+			divides: l.mayUse(version.DividedCommits), lsn: l.state.Lsn, pulled: &wire.Pulled{To: to},
 			trailBytes: max(roundTrailBytes/len(step.Parents), maxPullBytes/2), sealed: l.sealing,
 		}
 		doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings)
@@ -132,8 +133,8 @@ func (p *parent) answerPull(req *shard.Request) {
 			if final && !e.pulled.More {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
-				to.Final.CapturedApart = l.hasFormat5()
-				if to.Final.RecordsMoves = l.state.RecordsMoves || l.hasFormat6(); to.Final.RecordsMoves {
+				to.Final.CapturedApart = l.mayUse(version.DividedCommits)
+				if to.Final.RecordsMoves = l.state.RecordsMoves || l.mayUse(version.ExactWalks); to.Final.RecordsMoves {
 					to.Final.MovedOrders = l.state.MovedOrders | l.unrecordedOrders
 				}
 				to.Final.TrailUntilMs = max(l.state.TrailLeftBehindMs, trail.Rows(trailPrefix).LastMs(l.space))

@@ -83,7 +83,7 @@ func (c *child) pull(from *wire.Copy, done func(*wire.Reply)) {
 
 func (c *child) sendPull(p *pulling, from *wire.Copy) *openPull {
 	call, began := &openPull{from: from}, c.term.Now()
-	pull := &wire.Pull{From: from, Wait: c.caughtUp, Tables: !version.Lacks(c.term.View().Format, version.Format6)}
+	pull := &wire.Pull{From: from, Wait: c.caughtUp, Tables: version.Has(c.term.View().Format, version.TableLoads)}
 	if pull.Tables && p.timeout == minPullTimeout && p.failure == nil {
 		pull.Idle, pull.Distant = shard.HasNoClients(c.term), c.longRounds >= distantAfter && hasTimeForCopies(c.term)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -57,7 +58,7 @@ func (l *leader) answerRead(req *shard.Request) {
 		req.Fail(l.gone())
 		return
 	}
-	if req.GetQuery() != nil && !l.state.RecordsMoves && l.hasFormat6() {
+	if req.GetQuery() != nil && !l.state.RecordsMoves && l.mayUse(version.ExactWalks) {
 		l.beginRecordingMoves()
 		l.term.After(beginMovesPause, func() { l.answerRead(req) })
 		return

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -58,7 +59,7 @@ func (r *retainer) tick(now time.Duration) {
 	throughUs := max(l.term.AgreedTime().Add(-keep-keep/8-2*interval).UnixMicro(), captured.LowestFloor(s))
 	d := &captured.Drop{ThroughUs: throughUs, LimitUs: l.horizon(), Table: l.table}
 	var segments uint32
-	if l.hasFormat5() {
+	if l.mayUse(version.CursorIdentities) {
 		d.Trimmed, segments = captured.Trimmed(s), schema.StreamShards(l.table)
 	}
 	d.LowerFloors = captured.Divided(s, schema.SpanOf(l.table, l.id), segments)

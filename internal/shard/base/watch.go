@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -250,7 +251,7 @@ func (ws *watchers) read(req *shard.Request, early bool, finish func()) {
 func (ws *watchers) noteSkipped(from, to *api.FeedPosition) {
 	l := ws.leader
 	s := l.state.Captured
-	if from.Snapshot != nil && s.Version > from.Snapshot.Version && l.hasFormat5() {
+	if from.Snapshot != nil && s.Version > from.Snapshot.Version && l.mayUse(version.CursorIdentities) {
 		to.SkippedUs, to.Timeline = s.TimeUs, s.Timeline
 	}
 	if to.SkippedUs <= to.TimeUs {
@@ -288,7 +289,7 @@ func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChanges
 	l := ws.leader
 	now, _ := l.term.SureTime() // A backup's next cut moves every shard on to this time.
 	reply.NowUs = max(now.UnixMicro(), l.state.Captured.TimeUs)
-	if req.GetChanges().Backup && l.hasFormat6() {
+	if req.GetChanges().Backup && l.mayUse(version.ErasInBackups) {
 		reply.Eras = uint32(l.eraCount()) + 1
 	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)

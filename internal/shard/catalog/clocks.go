@@ -111,7 +111,7 @@ func (k *timekeeper) vote(view *topology.View, heard census, called bool) {
 	if !waited { // A leap makes every node seem to have been long gone.
 		clocks = max(clocks, k.clocks)
 	}
-	k.clocks, k.capped = clocks, !version.Lacks(view.Format, version.Format6)
+	k.clocks, k.capped = clocks, version.Has(view.Format, version.TimeCeiling)
 	// For deleting, one node is never most of a cluster that has had three.
 	k.agreed = cmp.Or(clustertime.Agreed(shown, max(clocks, min(view.Size(), api.DefaultReplicas))), k.agreed)
 	if !called || len(origins) == 0 || len(origins) < len(heard) && !waited {

@@ -19,7 +19,7 @@ const maxDefinitionBytes = 16 << 10
 
 // noteForBackups adds to an edit what backups must know of it. Every edit comes here, so no kind of change is missed.
 func (l *leader) noteForBackups(e *edit) {
-	if len(e.tables) == 0 || version.Lacks(e.from.Format, version.Format5) {
+	if len(e.tables) == 0 || version.Lacks(e.from.Format, version.DefinitionHistory) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(e.tables)) {

@@ -34,7 +34,7 @@ func (l *leader) raiseFormat(e *edit) {
 		}
 	}
 	if format > e.format && format != math.MaxUint32 {
-		if e.format < version.Format5 && format >= version.Format5 && len(l.ahead.Tables()) > 0 {
+		if version.Lacks(e.format, version.TransactionTrails) && version.Has(format, version.TransactionTrails) && len(l.ahead.Tables()) > 0 {
 			e.trailsSinceMs = l.term.ClusterTime().UnixMilli()
 		}
 		e.format = format

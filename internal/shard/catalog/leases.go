@@ -31,7 +31,7 @@ type leases struct {
 // with three, the two machines that take the index shard's majority might take the catalog's too.
 func (l *leader) offerExtensions(e *edit) {
 	s := l.ahead.Shard(api.CatalogShard)
-	if len(s.GetMembers())-len(s.GetJoining()) < api.MaxReplicas || s.WantedReplicas() < api.MaxReplicas || version.Lacks(e.format, version.Format6) {
+	if len(s.GetMembers())-len(s.GetJoining()) < api.MaxReplicas || s.WantedReplicas() < api.MaxReplicas || version.Lacks(e.format, version.LeaseExtensions) {
 		return
 	}
 	for _, t := range l.ahead.Tables() {

@@ -111,7 +111,7 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 // ownerOfNote returns 0 for a backup's note, which takes the right to everything, and while the data format has no owners.
 func (l *leader) ownerOfNote(r *shard.Request, told *api.Progress) uint64 {
 	switch {
-	case told.Table == "" || version.Lacks(l.ahead.Format, version.Format5):
+	case told.Table == "" || version.Lacks(l.ahead.Format, version.OwnedProgress):
 		return 0
 	case quota.Account(r.Account).IsKey():
 		return r.Account

@@ -25,7 +25,7 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 		}
 		have = t.WantedReplicas()
 	}
-	if int(c.Replicas) == have && (t != nil || version.Lacks(e.format, version.Format6)) {
+	if int(c.Replicas) == have && (t != nil || version.Lacks(e.format, version.FiveCatalogReplicas)) {
 		return nil // For the catalog, the same number still ends the default.
 	}
 	if err := checkRoom(l.ahead, c.Replicas); err != nil && int(c.Replicas) != have {
@@ -54,7 +54,7 @@ const nodesForFive = api.MaxReplicas + 2
 // reboots together make it wait for every node of the cluster. Nodes that are only away still count, so an outage changes nothing.
 func (l *leader) tendOwnReplicas(e *edit) {
 	s := l.ahead.Shard(api.CatalogShard)
-	if s == nil || s.Replicas != 0 && !s.ReplicasByDefault || version.Lacks(e.format, version.Format6) {
+	if s == nil || s.Replicas != 0 && !s.ReplicasByDefault || version.Lacks(e.format, version.FiveCatalogReplicas) {
 		return
 	}
 	room := zones{}

@@ -20,12 +20,12 @@ const retireAfterAways = 12
 
 // isRetired reports whether a store is drained for good.
 func isRetired(view *topology.View, n *api.Node) bool {
-	return n.Retired || n.GivenUp && view.Drained(n.Id) && !version.Lacks(view.Format, version.Format5)
+	return n.Retired || n.GivenUp && view.Drained(n.Id) && version.Has(view.Format, version.RetiringGivenUpNodes)
 }
 
 // isLongGone is false of a zone that is out as a whole, since all its machines are likely to return.
 func (l *leader) isLongGone(n *api.Node) bool {
-	if n.State != api.Node_AWAY || version.Lacks(l.ahead.Format, version.Format6) ||
+	if n.State != api.Node_AWAY || version.Lacks(l.ahead.Format, version.RetiringLongGoneNodes) ||
 		l.roll.silence(n.Id) < retireAfterAways*max(l.machine.options.AwayAfter, DefaultAwayAfter) {
 		return false
 	}
@@ -39,7 +39,7 @@ func (l *leader) isLongGone(n *api.Node) bool {
 
 // mayRetire leaves a store in use if its return would give the shards a replica or a zone that they lack.
 func mayRetire(view *topology.View, n *api.Node) bool {
-	if n.State != api.Node_AWAY || view.CountOn(n.Id) > 0 || version.Lacks(view.Format, version.Format5) {
+	if n.State != api.Node_AWAY || view.CountOn(n.Id) > 0 || version.Lacks(view.Format, version.RetiringGivenUpNodes) {
 		return false
 	}
 	others, replicas := usableZones(view.Nodes()), view.MostReplicas()

@@ -100,7 +100,7 @@ func sortedLabels(labels []*api.Label) []*api.Label {
 // checkNewIndex passes any index that DynamoDB's protocol asks for, since that has only plain names.
 // Before data format 5 the index cannot say so, and all that shows is whether that protocol has made the table.
 func (l *leader) checkNewIndex(t *api.Table, def *api.IndexDefinition) *api.Error {
-	plain := def.PlainNames || t.NarrowNumbers && version.Lacks(l.ahead.Format, version.Format5)
+	plain := def.PlainNames || t.NarrowNumbers && version.Lacks(l.ahead.Format, version.PlainNames)
 	if err := schema.CheckNewIndex(def); err != nil && !t.Restoring && !plain {
 		return shard.AsError(err)
 	}

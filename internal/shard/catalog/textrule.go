@@ -26,7 +26,7 @@ func chooseTextRule(def *api.IndexDefinition, restored bool) {
 func (l *leader) mustNormalize(t *api.Table, x *api.Index) bool {
 	def := x.Definition
 	return def.Unique && def.CaseInsensitive && !def.Normalized && x.Failure == "" && !t.Restoring &&
-		!version.Lacks(l.ahead.Format, version.Format5)
+		version.Has(l.ahead.Format, version.NormalizingShadows)
 }
 
 func (l *leader) normalize(e *edit, t *api.Table, x *api.Index) {

@@ -69,7 +69,7 @@ func (f *Dir) needsFingerprint() fingerprint.Need {
 	switch {
 	case f.Blank() || !f.mayHaveLog():
 		return fingerprint.Unneeded
-	case f.Format < version.Format5:
+	case version.Lacks(f.Format, version.SpareFingerprints):
 		return fingerprint.Required
 	}
 	return fingerprint.Spared

@@ -79,7 +79,7 @@ func (t *transaction) begin(sites []*site) {
 	if t.writes != nil {
 		a.fingerprint = schema.TransactionFingerprint(t.writes)
 	}
-	if t.writes != nil && !version.Lacks(h.term.View().Format, version.Format5) {
+	if t.writes != nil && version.Has(h.term.View().Format, version.RequestDigests) {
 		digest := schema.TransactionDigest(t.writes)
 		a.digest, a.entry = digest[:], a.trailEntry()
 		if other := schema.OtherFormOfTransaction(t.writes); other != nil {
@@ -251,7 +251,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.Others, step.Job = a.sizeBeside(s), a.job
 		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
-		step.StampedRetry = step.Stamped && a.writes.Retry && !version.Lacks(a.home.term.View().Format, version.Format5)
+		step.StampedRetry = step.Stamped && a.writes.Retry && version.Has(a.home.term.View().Format, version.StampedRetries)
 		step.Digest, step.OnlyChecks, step.Invocation = a.digest, a.onlyChecks, a.invocation
 		step.OtherFingerprint, step.OtherDigest = a.otherFingerprint, a.otherDigest
 		step.Trail = trail.EntryFor(s.shard, a.entry)

@@ -25,9 +25,9 @@ const (
 // CheckSize returns the refusal of the part with which a branch has reached some size, or nil if it may go on.
 // From data format 5 no limit depends on where the records lie, or a merge could make a valid transaction invalid.
 // Until then a replica may be unable to store a larger change.
-func CheckSize(own *wire.TxnSize, step *wire.TxnStep, hasFormat5 bool) *api.Error {
+func CheckSize(own *wire.TxnSize, step *wire.TxnStep, mayBeLarge bool) *api.Error {
 	switch others := step.Others; {
-	case own.Bytes > schema.MaxTransactionBytes && !hasFormat5:
+	case own.Bytes > schema.MaxTransactionBytes && !mayBeLarge:
 		return tooLarge("records and index entries at one shard pass %d MiB", schema.MaxTransactionBytes>>20)
 	case own.Bytes+others.GetBytes() > maxBytes:
 		return tooLarge("records and index entries pass %d MiB", maxBytes>>20)

@@ -94,7 +94,7 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 		last: at, steadyFrom: a.clock.steadyFrom, settled: true,
 		origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond,
 	}
-	if a.env.View().Format >= version.Format6 {
+	if version.Has(a.env.View().Format, version.TimeCeiling) {
 		a.ceiling.Origin = time.UnixMilli(told + clustertime.UsualHeadroomMs + reply.CeilingOffsetMs).Add(-a.env.Uptime())
 		a.env.KeepCeiling(a.ceiling.Origin)
 	}
@@ -104,7 +104,7 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 // carryCeiling returns the ceiling at an instant, for the next leader of the catalog, or the zero time if the node has none.
 // It goes by the machine's uptime, which also counts a suspension, and the time between two runs of the node.
 func (a *agent) carryCeiling(at clustertime.Instant) time.Time {
-	if a.ceiling.Origin.IsZero() || version.Lacks(a.env.View().Format, version.Format6) {
+	if a.ceiling.Origin.IsZero() || version.Lacks(a.env.View().Format, version.TimeCeiling) {
 		return time.Time{}
 	}
 	uptime := a.env.Uptime()
@@ -131,7 +131,7 @@ func (a *agent) tickClock() {
 	if c.settled {
 		return
 	}
-	if version.Lacks(a.env.View().Format, version.Format5) {
+	if version.Lacks(a.env.View().Format, version.TimeFromPeers) {
 		a.estimateTime(at)
 		return
 	}

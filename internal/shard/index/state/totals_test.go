@@ -26,7 +26,7 @@ func TestAnAuditFindsTotalsThatAreWrongMissingOrExtra(t *testing.T) {
 		e, _, _ := m.Schema.Entry(record.Doc{}.With("v", record.Int(id/10)).With("n", record.Int(id)), value(id))
 		read.Add(&wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: 1})
 	}
-	for _, last := range []bool{false, true} { // A chunk that comes twice counts once.
+	for range 2 { // A chunk that comes twice counts once.
 		chunk := read.Chunk()
 		m.Apply(wire.Encode(&wire.IndexCommand{Chunk: chunk}))
 	}

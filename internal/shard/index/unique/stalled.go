@@ -92,7 +92,7 @@ func (w *Witness) tickInquest() {
 		return
 	}
 	steps, known := stepsSince(ranges, view.Table(w.state.Table.Id))
-	if !known || len(steps) > 0 && version.Lacks(view.Format, version.Format5) {
+	if !known || len(steps) > 0 && version.Lacks(view.Format, version.PendingValueLists) {
 		return
 	}
 	if q.askAt = now + askInterval; q.open == nil {
@@ -144,7 +144,7 @@ func (w *Witness) ask(q *inquest, replica shard.Address) {
 			question.Children = step.Children
 		}
 	}
-	if !version.Lacks(w.term.View().Format, version.Format5) {
+	if version.Has(w.term.View().Format, version.PendingValueLists) {
 		question.BuildingIn = w.buildingIn()
 	}
 	w.term.Tell(replica, &wire.Request{Op: &wire.Request_ListPending{ListPending: question}})

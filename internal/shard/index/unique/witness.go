@@ -79,7 +79,7 @@ func (w *Witness) Tick() {
 // gets those.
 func (w *Witness) awaitIntents(source api.ShardID, mayList bool, done func(undecided *wire.PendingValues)) {
 	req := &wire.Request{Op: &wire.Request_AwaitIntents{AwaitIntents: true}}
-	if mayList && !version.Lacks(w.term.View().Format, version.Format5) {
+	if mayList && version.Has(w.term.View().Format, version.PendingValueLists) {
 		req.Op = &wire.Request_AwaitOrListIntents{AwaitOrListIntents: true}
 	}
 	w.term.Call(source, req, awaitTimeout, func(reply *wire.Reply) {

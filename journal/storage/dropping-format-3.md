@@ -4,7 +4,7 @@
 every write. The other gates named a format's number, so a reader could not tell which of them belonged together.
 
 **What went.** Every branch for running beside such a node, the values that only format 3 refused, the files that named a fingerprint's runs, and the rule by which
-a majority disowned a give-up under revoked credentials. Only a node of format 3 [took such a give-up](../cluster/rescue-certificates.md).
+a majority disowned a give-up under revoked credentials. Only a node of format 3 [took such a give-up](../cluster/rescue-certificates.md). Its planted bug, `revoked-give-up-obeyed`, went with it.
 
 **What stays, and why.**
 

@@ -14,8 +14,7 @@ import (
 // viewer is as much of a node as an agent needs to take a view.
 type viewer struct {
 	shard.AgentEnv
-	view   *topology.View
-	giveUp *wire.Lost
+	view *topology.View
 }
 
 func (v *viewer) View() *topology.View         { return v.view }

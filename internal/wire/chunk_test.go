@@ -25,7 +25,9 @@ func TestAChunkHasItsEntriesInKeyOrderAndOutlastsItsBuilder(t *testing.T) {
 		if !packed { // That is how a log of data format 3 has it.
 			chunk = &Chunk{}
 			for n := range entries {
-				chunk.Entries = append(chunk.Entries, Encode(putOf(n)))
+				var one ChunkBuilder
+				one.Add(putOf(n))
+				chunk.Entries = append(chunk.Entries, one.encoded)
 			}
 		}
 		n := 0

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -31,6 +33,11 @@ func TestAHandOverWaitsForAChangeOfTheGroupToBeSynced(t *testing.T) {
 // not to vote, and was killed before its log was synced.
 func TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded(t *testing.T) {
 	g := foundedBy(t, 1, 2, 3)
+	g.set.remove(g.replica)
+	g.node.view.Format = version.Format5
+	g.set.Owns = func(api.ShardID) bool { return true }
+	g.set.Follow(g.node.view)
+	g.replica = g.set.byShard[rigShard]
 	answers := func() bool {
 		g.hears(raftpb.MsgVote, 2, 2)
 		for _, synced := range g.set.unsynced.calls {

@@ -32,12 +32,8 @@ func TestAHandOverWaitsForAChangeOfTheGroupToBeSynced(t *testing.T) {
 // The node's last run may have been of an older program, which made the replica too, promised its leader
 // not to vote, and was killed before its log was synced.
 func TestANewReplicaKeepsStillUntilAPromiseOfItsNodesLastRunHasEnded(t *testing.T) {
-	g := foundedBy(t, 1, 2, 3)
-	g.set.remove(g.replica)
-	g.node.view.Format = version.Format5
-	g.set.Owns = func(api.ShardID) bool { return true }
-	g.set.Follow(g.node.view)
-	g.replica = g.set.byShard[rigShard]
+	plan := &api.Shard{Id: rigShard, Kind: api.Shard_BASE, Version: 1, Members: members(1, 2, 3), Founders: members(1, 2, 3)}
+	g := rigAt(t, version.Format5, plan, plan.Members[0], 1)
 	answers := func() bool {
 		g.hears(raftpb.MsgVote, 2, 2)
 		for _, synced := range g.set.unsynced.calls {

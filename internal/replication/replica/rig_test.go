@@ -79,12 +79,17 @@ func newRig(t *testing.T, plan *api.Shard) *rig {
 
 // rigOf makes any member of any shard, on some node.
 func rigOf(t *testing.T, plan *api.Shard, member *api.Member, node api.NodeID) *rig {
+	return rigAt(t, 0, plan, member, node)
+}
+
+// rigAt is rigOf in a cluster of some data format. Format 0 has every feature.
+func rigAt(t *testing.T, format uint32, plan *api.Shard, member *api.Member, node api.NodeID) *rig {
 	store, err := raftlog.Open(raftlog.Config{FS: vfs.NewMem(), Dir: "log"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: plan.Version, Shards: []*api.Shard{plan}})}}
+	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: plan.Version, Format: format, Shards: []*api.Shard{plan}})}}
 	lane := new(sched.Loop).NewLane(1, nil, noOwner{})
 	lane.Clock = stoppedClock{}
 	s := NewSet(Site{

@@ -136,7 +136,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
 	if !index.Definition.Unique && !req.Total {
-		bucket = d.relays.draw(q.valueID)
+		bucket = d.relays.draw(q.valueID, view, index.Ranges, value)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.
 		return target{shard: schema.BucketShard(index.Ranges, value, 0)}, err

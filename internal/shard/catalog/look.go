@@ -51,6 +51,7 @@ func (l *leader) status(r *shard.Request) {
 			status.Warnings = l.warnings.all(l.machine.view, l.roll.heard)
 			status.Settings = l.settingsInForce()
 			l.roll.time.addToStatus(status)
+			describeRole(status, l.machine.view.Role(), l.term.ClusterTime())
 			answer(r, &wire.CatalogReply{Status: status})
 		})
 	}

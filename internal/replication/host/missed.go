@@ -19,7 +19,7 @@ const reportMissedEvery, reportMissedTimes = 700 * time.Millisecond, 4
 
 // reportsPeers is false after a power cut, when every node misses peers, and has no links yet to its counterparts.
 func (c *control) reportsPeers() bool {
-	return c.Now() < c.busyUntil && !version.Lacks(c.View().Format, version.Format6)
+	return c.Now() < c.busyUntil && version.Has(c.View().Format, version.MissedPeers)
 }
 
 func (c *control) tellMissed(node api.NodeID, others []api.NodeID) {

@@ -75,7 +75,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type CatalogRequest struct {
@@ -86,7 +86,9 @@ type CatalogRequest struct {
 	// catalog, and fails while that is down. Turn it on before you take a name for absent. No journal entry treats it.
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// The era of the copy that has version `since`. One of another era gets the whole catalog.
-	Era           uint64 `protobuf:"fixed64,3,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"fixed64,3,opt,name=era,proto3" json:"era,omitempty"`
+	// For a backup, which needs the admin right on all tables: the API keys come with their hashes and seeds.
+	KeyHashes     bool `protobuf:"varint,4,opt,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *CatalogRequest) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *CatalogRequest) GetKeyHashes() bool {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return false
 }
 
 type LimitAPIKey struct {
@@ -215,6 +224,10 @@ type AlterRequest struct {
 	//	*AlterRequest_SetLabels
 	//	*AlterRequest_SetChanges
 	//	*AlterRequest_FinishRestore
+	//	*AlterRequest_FollowBackup
+	//	*AlterRequest_Promote
+	//	*AlterRequest_Demote
+	//	*AlterRequest_FollowKeys
 	//	*AlterRequest_CreateApiKey
 	//	*AlterRequest_RevokeApiKey
 	//	*AlterRequest_LimitApiKey
@@ -239,7 +252,9 @@ type AlterRequest struct {
 	// so the change may be worked out again and sent under the same id.
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
 	// Makes an index without first holding it against a sample of the records. It is no part of what a request id names.
-	SkipSample    bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
+	SkipSample bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
+	// Unless 0, the change is refused unless this is the standby's follower, as in Following. Nobody else may redefine its tables.
+	Follower      uint64 `protobuf:"fixed64,56,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +440,42 @@ func (x *AlterRequest) GetFinishRestore() *FinishRestore {
 	return nil
 }
 
+func (x *AlterRequest) GetFollowBackup() *FollowBackup {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_FollowBackup); ok {
+			return x.FollowBackup
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetPromote() *Promote {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_Promote); ok {
+			return x.Promote
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetDemote() *Demote {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_Demote); ok {
+			return x.Demote
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetFollowKeys() *FollowKeys {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_FollowKeys); ok {
+			return x.FollowKeys
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetCreateApiKey() *APIKey {
 	if x != nil {
 		if x, ok := x.Change.(*AlterRequest_CreateApiKey); ok {
@@ -528,6 +579,13 @@ func (x *AlterRequest) GetSkipSample() bool {
 	return false
 }
 
+func (x *AlterRequest) GetFollower() uint64 {
+	if x != nil {
+		return x.Follower
+	}
+	return 0
+}
+
 type isAlterRequest_Change interface {
 	isAlterRequest_Change()
 }
@@ -607,6 +665,23 @@ type AlterRequest_FinishRestore struct {
 	FinishRestore *FinishRestore `protobuf:"bytes,51,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type AlterRequest_FollowBackup struct {
+	// These three return once every shard of the tables has logged the change.
+	FollowBackup *FollowBackup `protobuf:"bytes,52,opt,name=follow_backup,json=followBackup,proto3,oneof"`
+}
+
+type AlterRequest_Promote struct {
+	Promote *Promote `protobuf:"bytes,53,opt,name=promote,proto3,oneof"`
+}
+
+type AlterRequest_Demote struct {
+	Demote *Demote `protobuf:"bytes,54,opt,name=demote,proto3,oneof"`
+}
+
+type AlterRequest_FollowKeys struct {
+	FollowKeys *FollowKeys `protobuf:"bytes,55,opt,name=follow_keys,json=followKeys,proto3,oneof"`
+}
+
 type AlterRequest_CreateApiKey struct {
 	// Gives the nodes a few seconds to hear of it. The catalog sets the id.
 	CreateApiKey *APIKey `protobuf:"bytes,11,opt,name=create_api_key,json=createApiKey,proto3,oneof"`
@@ -669,6 +744,14 @@ func (*AlterRequest_SetChanges) isAlterRequest_Change() {}
 
 func (*AlterRequest_FinishRestore) isAlterRequest_Change() {}
 
+func (*AlterRequest_FollowBackup) isAlterRequest_Change() {}
+
+func (*AlterRequest_Promote) isAlterRequest_Change() {}
+
+func (*AlterRequest_Demote) isAlterRequest_Change() {}
+
+func (*AlterRequest_FollowKeys) isAlterRequest_Change() {}
+
 func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
@@ -680,6 +763,225 @@ func (*AlterRequest_SuspendApiKeys) isAlterRequest_Change() {}
 func (*AlterRequest_EnableApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_SetSetting) isAlterRequest_Change() {}
+
+// FollowBackup makes the cluster a standby, or gives a standby a new follower and shuts out the writes of the last.
+type FollowBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Role's present epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Without cuts.
+	Following     *Following `protobuf:"bytes,2,opt,name=following,proto3" json:"following,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowBackup) Reset() {
+	*x = FollowBackup{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowBackup) ProtoMessage() {}
+
+func (x *FollowBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowBackup.ProtoReflect.Descriptor instead.
+func (*FollowBackup) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FollowBackup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FollowBackup) GetFollowing() *Following {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
+// Promote lets a standby's tables take writes, or those of a demoted cluster again.
+type Promote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Role's present epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Promotion.
+	DemotedUs int64 `protobuf:"varint,2,opt,name=demoted_us,json=demotedUs,proto3" json:"demoted_us,omitempty"`
+	// It may have only a part of a cut.
+	AcceptPartialCut bool `protobuf:"varint,3,opt,name=accept_partial_cut,json=acceptPartialCut,proto3" json:"accept_partial_cut,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Promote) Reset() {
+	*x = Promote{}
+	mi := &file_api_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promote) ProtoMessage() {}
+
+func (x *Promote) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promote.ProtoReflect.Descriptor instead.
+func (*Promote) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Promote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Promote) GetDemotedUs() int64 {
+	if x != nil {
+		return x.DemotedUs
+	}
+	return 0
+}
+
+func (x *Promote) GetAcceptPartialCut() bool {
+	if x != nil {
+		return x.AcceptPartialCut
+	}
+	return false
+}
+
+// Demote stops all writes, or notes that a backup has all that came before.
+type Demote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Role's present epoch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Demotion.
+	SavedAt       string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demote) Reset() {
+	*x = Demote{}
+	mi := &file_api_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demote) ProtoMessage() {}
+
+func (x *Demote) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demote.ProtoReflect.Descriptor instead.
+func (*Demote) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Demote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Demote) GetSavedAt() string {
+	if x != nil {
+		return x.SavedAt
+	}
+	return ""
+}
+
+// FollowKeys gives a standby the API keys of its backup, in place of those that came from there earlier. It needs `follower`.
+type FollowKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowKeys) Reset() {
+	*x = FollowKeys{}
+	mi := &file_api_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowKeys) ProtoMessage() {}
+
+func (x *FollowKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowKeys.ProtoReflect.Descriptor instead.
+func (*FollowKeys) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FollowKeys) GetKeys() []*APIKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
 
 type CreateTable struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -712,7 +1014,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1026,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1039,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateTable) GetName() string {
@@ -842,7 +1144,7 @@ type SetLabels struct {
 
 func (x *SetLabels) Reset() {
 	*x = SetLabels{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1156,7 @@ func (x *SetLabels) String() string {
 func (*SetLabels) ProtoMessage() {}
 
 func (x *SetLabels) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1169,7 @@ func (x *SetLabels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLabels.ProtoReflect.Descriptor instead.
 func (*SetLabels) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetLabels) GetTable() string {
@@ -908,7 +1210,7 @@ type SetChanges struct {
 
 func (x *SetChanges) Reset() {
 	*x = SetChanges{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1222,7 @@ func (x *SetChanges) String() string {
 func (*SetChanges) ProtoMessage() {}
 
 func (x *SetChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1235,7 @@ func (x *SetChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChanges.ProtoReflect.Descriptor instead.
 func (*SetChanges) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetChanges) GetTable() string {
@@ -990,7 +1292,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1304,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1317,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FinishRestore) GetTable() string {
@@ -1079,7 +1381,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1393,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1406,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetReplicas) GetTable() string {
@@ -1132,7 +1434,7 @@ type SetExpiry struct {
 
 func (x *SetExpiry) Reset() {
 	*x = SetExpiry{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1446,7 @@ func (x *SetExpiry) String() string {
 func (*SetExpiry) ProtoMessage() {}
 
 func (x *SetExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1459,7 @@ func (x *SetExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiry.ProtoReflect.Descriptor instead.
 func (*SetExpiry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetExpiry) GetTable() string {
@@ -1187,7 +1489,7 @@ type Reshard struct {
 
 func (x *Reshard) Reset() {
 	*x = Reshard{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1501,7 @@ func (x *Reshard) String() string {
 func (*Reshard) ProtoMessage() {}
 
 func (x *Reshard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1514,7 @@ func (x *Reshard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshard.ProtoReflect.Descriptor instead.
 func (*Reshard) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reshard) GetTable() string {
@@ -1251,7 +1553,7 @@ type CreateIndex struct {
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1565,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1578,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateIndex) GetName() *IndexName {
@@ -1342,7 +1644,7 @@ type IndexSample struct {
 
 func (x *IndexSample) Reset() {
 	*x = IndexSample{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1656,7 @@ func (x *IndexSample) String() string {
 func (*IndexSample) ProtoMessage() {}
 
 func (x *IndexSample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1669,7 @@ func (x *IndexSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSample.ProtoReflect.Descriptor instead.
 func (*IndexSample) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexSample) GetRecords() uint64 {
@@ -1457,7 +1759,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1771,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1784,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IndexName) GetTable() string {
@@ -1511,7 +1813,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1825,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1838,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -1570,7 +1872,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1884,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1897,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -1628,7 +1930,7 @@ type IndexStatusReply struct {
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1942,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1955,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -1751,7 +2053,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +2065,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +2078,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -1837,7 +2139,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2151,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2164,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -1917,7 +2219,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2231,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2244,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -2007,7 +2309,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2321,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2334,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -2078,7 +2380,7 @@ type NewSecretRequest struct {
 
 func (x *NewSecretRequest) Reset() {
 	*x = NewSecretRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2392,7 @@ func (x *NewSecretRequest) String() string {
 func (*NewSecretRequest) ProtoMessage() {}
 
 func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2405,7 @@ func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretRequest.ProtoReflect.Descriptor instead.
 func (*NewSecretRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type NewSecretReply struct {
@@ -2118,7 +2420,7 @@ type NewSecretReply struct {
 
 func (x *NewSecretReply) Reset() {
 	*x = NewSecretReply{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2432,7 @@ func (x *NewSecretReply) String() string {
 func (*NewSecretReply) ProtoMessage() {}
 
 func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2445,7 @@ func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewSecretReply.ProtoReflect.Descriptor instead.
 func (*NewSecretReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewSecretReply) GetSecret() string {
@@ -2171,7 +2473,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2485,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2498,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -2229,7 +2531,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2543,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2556,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -2297,7 +2599,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2611,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2624,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -2362,7 +2664,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2676,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2689,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -2461,7 +2763,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2775,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2788,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type StatusReply struct {
@@ -2516,7 +2818,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2830,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2843,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -2650,7 +2952,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2964,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2977,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2772,7 +3074,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +3086,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3099,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -2843,7 +3145,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3157,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3170,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -2906,7 +3208,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3220,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3233,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -2974,7 +3276,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3288,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3301,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -3044,7 +3346,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3358,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3371,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -3142,7 +3444,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3456,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3469,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -3206,7 +3508,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3520,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3533,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Risk) GetTable() string {
@@ -3274,7 +3576,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3588,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3601,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -3327,14 +3629,16 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x11api/restore.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"N\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x11api/restore.proto\x1a\rapi/top.proto\x1a\x0fapi/trail.proto\"m\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"5\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xaf\v\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xb2\r\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3358,7 +3662,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"set_labels\x18( \x01(\v2\x18.ledgerline.v1.SetLabelsH\x00R\tsetLabels\x12<\n" +
 	"\vset_changes\x182 \x01(\v2\x19.ledgerline.v1.SetChangesH\x00R\n" +
 	"setChanges\x12E\n" +
-	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12=\n" +
+	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12B\n" +
+	"\rfollow_backup\x184 \x01(\v2\x1b.ledgerline.v1.FollowBackupH\x00R\ffollowBackup\x122\n" +
+	"\apromote\x185 \x01(\v2\x16.ledgerline.v1.PromoteH\x00R\apromote\x12/\n" +
+	"\x06demote\x186 \x01(\v2\x15.ledgerline.v1.DemoteH\x00R\x06demote\x12<\n" +
+	"\vfollow_keys\x187 \x01(\v2\x19.ledgerline.v1.FollowKeysH\x00R\n" +
+	"followKeys\x12=\n" +
 	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12@\n" +
 	"\rlimit_api_key\x18\r \x01(\v2\x1a.ledgerline.v1.LimitAPIKeyH\x00R\vlimitApiKey\x12*\n" +
@@ -3376,8 +3685,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
 	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1f\n" +
 	"\vskip_sample\x18v \x01(\bR\n" +
-	"skipSampleB\b\n" +
-	"\x06change\"\xed\x03\n" +
+	"skipSample\x12\x1a\n" +
+	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
+	"\x06change\"\\\n" +
+	"\fFollowBackup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
+	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"l\n" +
+	"\aPromote\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"demoted_us\x18\x02 \x01(\x03R\tdemotedUs\x12,\n" +
+	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\"9\n" +
+	"\x06Demote\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\"7\n" +
+	"\n" +
+	"FollowKeys\x12)\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
@@ -3640,157 +3964,168 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
 	(*LimitAPIKey)(nil),          // 2: ledgerline.v1.LimitAPIKey
 	(*AlterRequest)(nil),         // 3: ledgerline.v1.AlterRequest
-	(*CreateTable)(nil),          // 4: ledgerline.v1.CreateTable
-	(*SetLabels)(nil),            // 5: ledgerline.v1.SetLabels
-	(*SetChanges)(nil),           // 6: ledgerline.v1.SetChanges
-	(*FinishRestore)(nil),        // 7: ledgerline.v1.FinishRestore
-	(*SetReplicas)(nil),          // 8: ledgerline.v1.SetReplicas
-	(*SetExpiry)(nil),            // 9: ledgerline.v1.SetExpiry
-	(*Reshard)(nil),              // 10: ledgerline.v1.Reshard
-	(*CreateIndex)(nil),          // 11: ledgerline.v1.CreateIndex
-	(*IndexSample)(nil),          // 12: ledgerline.v1.IndexSample
-	(*IndexName)(nil),            // 13: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 14: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 15: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 16: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 17: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 18: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 19: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 20: ledgerline.v1.RevocationLists
-	(*NewSecretRequest)(nil),     // 21: ledgerline.v1.NewSecretRequest
-	(*NewSecretReply)(nil),       // 22: ledgerline.v1.NewSecretReply
-	(*RevokeReply)(nil),          // 23: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 24: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 25: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 26: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 27: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 28: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 29: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 30: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 31: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 32: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 33: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 34: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 35: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 36: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 37: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 38: ledgerline.v1.APIKey
-	(*Setting)(nil),              // 39: ledgerline.v1.Setting
-	(*FieldType)(nil),            // 40: ledgerline.v1.FieldType
-	(*Label)(nil),                // 41: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 42: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 43: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 44: ledgerline.v1.IndexDefinition
-	(*Unindexable)(nil),          // 45: ledgerline.v1.Unindexable
-	(*Index)(nil),                // 46: ledgerline.v1.Index
-	(*Spread)(nil),               // 47: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 48: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 49: ledgerline.v1.Progress
-	(*Node)(nil),                 // 50: ledgerline.v1.Node
-	(*Disk)(nil),                 // 51: ledgerline.v1.Disk
-	(*Shard)(nil),                // 52: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 53: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 54: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 55: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 56: ledgerline.v1.TopRequest
-	(*LoadBackupRequest)(nil),    // 57: ledgerline.v1.LoadBackupRequest
-	(*Delta)(nil),                // 58: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 59: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 60: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 61: ledgerline.v1.TopReply
-	(*LoadBackupReply)(nil),      // 62: ledgerline.v1.LoadBackupReply
+	(*FollowBackup)(nil),         // 4: ledgerline.v1.FollowBackup
+	(*Promote)(nil),              // 5: ledgerline.v1.Promote
+	(*Demote)(nil),               // 6: ledgerline.v1.Demote
+	(*FollowKeys)(nil),           // 7: ledgerline.v1.FollowKeys
+	(*CreateTable)(nil),          // 8: ledgerline.v1.CreateTable
+	(*SetLabels)(nil),            // 9: ledgerline.v1.SetLabels
+	(*SetChanges)(nil),           // 10: ledgerline.v1.SetChanges
+	(*FinishRestore)(nil),        // 11: ledgerline.v1.FinishRestore
+	(*SetReplicas)(nil),          // 12: ledgerline.v1.SetReplicas
+	(*SetExpiry)(nil),            // 13: ledgerline.v1.SetExpiry
+	(*Reshard)(nil),              // 14: ledgerline.v1.Reshard
+	(*CreateIndex)(nil),          // 15: ledgerline.v1.CreateIndex
+	(*IndexSample)(nil),          // 16: ledgerline.v1.IndexSample
+	(*IndexName)(nil),            // 17: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 18: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 19: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 20: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 21: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 22: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 23: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 24: ledgerline.v1.RevocationLists
+	(*NewSecretRequest)(nil),     // 25: ledgerline.v1.NewSecretRequest
+	(*NewSecretReply)(nil),       // 26: ledgerline.v1.NewSecretReply
+	(*RevokeReply)(nil),          // 27: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 28: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 29: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 30: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 31: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 32: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 33: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 34: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 35: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 36: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 37: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 38: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 39: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 40: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 41: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 42: ledgerline.v1.APIKey
+	(*Setting)(nil),              // 43: ledgerline.v1.Setting
+	(*Following)(nil),            // 44: ledgerline.v1.Following
+	(*FieldType)(nil),            // 45: ledgerline.v1.FieldType
+	(*Label)(nil),                // 46: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 47: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 48: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 49: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 50: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 51: ledgerline.v1.Index
+	(*Spread)(nil),               // 52: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 53: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 54: ledgerline.v1.Progress
+	(*Node)(nil),                 // 55: ledgerline.v1.Node
+	(*Disk)(nil),                 // 56: ledgerline.v1.Disk
+	(*Shard)(nil),                // 57: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 58: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 59: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 60: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 61: ledgerline.v1.TopRequest
+	(*LoadBackupRequest)(nil),    // 62: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 63: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 64: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 65: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 66: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 67: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
-	4,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
-	11, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	13, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	13, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	13, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	14, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	8,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	10, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
-	9,  // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
-	5,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
-	6,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
-	7,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
-	38, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	2,  // 13: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	39, // 14: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
-	40, // 15: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	41, // 16: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
-	11, // 17: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	42, // 18: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	43, // 19: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	41, // 20: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	42, // 21: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	42, // 22: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	13, // 23: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	44, // 24: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	45, // 25: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
-	13, // 26: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	46, // 27: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	47, // 28: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	48, // 29: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	19, // 30: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	48, // 31: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 32: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	26, // 33: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	29, // 34: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	34, // 35: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	16, // 36: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	39, // 37: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
-	49, // 38: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	50, // 39: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	51, // 40: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	32, // 41: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	31, // 42: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	30, // 43: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	33, // 44: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	33, // 45: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	52, // 46: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	53, // 47: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	36, // 48: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 49: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 50: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	13, // 51: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	11, // 52: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
-	49, // 53: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	17, // 54: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	54, // 55: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	27, // 56: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	35, // 57: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	55, // 58: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	20, // 59: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	21, // 60: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	24, // 61: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	56, // 62: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	57, // 63: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
-	58, // 64: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	15, // 65: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	16, // 66: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	12, // 67: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	49, // 68: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	18, // 69: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	59, // 70: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	28, // 71: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	37, // 72: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	60, // 73: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	23, // 74: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	22, // 75: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	25, // 76: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	61, // 77: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	62, // 78: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
-	64, // [64:79] is the sub-list for method output_type
-	49, // [49:64] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
+	15, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
+	17, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	17, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	17, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	18, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	12, // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
+	14, // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
+	13, // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
+	9,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
+	10, // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
+	11, // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
+	4,  // 12: ledgerline.v1.AlterRequest.follow_backup:type_name -> ledgerline.v1.FollowBackup
+	5,  // 13: ledgerline.v1.AlterRequest.promote:type_name -> ledgerline.v1.Promote
+	6,  // 14: ledgerline.v1.AlterRequest.demote:type_name -> ledgerline.v1.Demote
+	7,  // 15: ledgerline.v1.AlterRequest.follow_keys:type_name -> ledgerline.v1.FollowKeys
+	42, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	2,  // 17: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
+	43, // 18: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
+	44, // 19: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
+	42, // 20: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
+	45, // 21: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	46, // 22: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	15, // 23: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	47, // 24: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	48, // 25: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	46, // 26: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	47, // 27: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	47, // 28: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	17, // 29: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	49, // 30: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	50, // 31: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	17, // 32: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	51, // 33: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	52, // 34: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	53, // 35: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	23, // 36: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	53, // 37: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 38: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	30, // 39: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	33, // 40: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	38, // 41: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	20, // 42: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	43, // 43: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
+	54, // 44: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	55, // 45: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	56, // 46: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	36, // 47: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	35, // 48: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	34, // 49: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	37, // 50: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	37, // 51: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	57, // 52: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	58, // 53: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	40, // 54: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 55: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 56: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	17, // 57: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	15, // 58: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	54, // 59: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	21, // 60: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	59, // 61: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	31, // 62: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	39, // 63: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	60, // 64: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	24, // 65: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	25, // 66: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	28, // 67: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	61, // 68: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	62, // 69: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	63, // 70: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	19, // 71: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	20, // 72: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	16, // 73: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	54, // 74: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	22, // 75: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	64, // 76: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	32, // 77: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	41, // 78: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	65, // 79: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	27, // 80: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	26, // 81: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	29, // 82: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	66, // 83: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	67, // 84: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	70, // [70:85] is the sub-list for method output_type
+	55, // [55:70] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -3823,6 +4158,10 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_SetLabels)(nil),
 		(*AlterRequest_SetChanges)(nil),
 		(*AlterRequest_FinishRestore)(nil),
+		(*AlterRequest_FollowBackup)(nil),
+		(*AlterRequest_Promote)(nil),
+		(*AlterRequest_Demote)(nil),
+		(*AlterRequest_FollowKeys)(nil),
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
 		(*AlterRequest_LimitApiKey)(nil),
@@ -3830,15 +4169,15 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_EnableApiKey)(nil),
 		(*AlterRequest_SetSetting)(nil),
 	}
-	file_api_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_admin_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
@@ -75,7 +74,7 @@ func (k *call) setWrite(req *api.WriteRequest, id []byte) {
 func copyWrite(into, req *api.WriteRequest, id []byte) *api.WriteRequest {
 	*into = api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
-		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
+		RequestId: id, Retry: req.Retry, Stamped: req.Stamped, Follower: req.Follower,
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,
 		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
 	}
@@ -136,8 +135,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	value, err := compiled.Value(req.Match)
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
-	// Before data format 4, a relay takes no query that has tokens.
-	if !index.Definition.Unique && !req.Total && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
+	if !index.Definition.Unique && !req.Total {
 		bucket = d.relays.draw(q.valueID, view, index.Ranges, value)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.

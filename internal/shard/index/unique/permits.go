@@ -137,7 +137,7 @@ func (ps *Permits) Tick() {
 
 func (ps *Permits) mayGrantEarly() bool {
 	view := ps.term.View()
-	return !version.Lacks(view.Format, version.Format6) && ps.state.Refusal(view) == nil && !ps.state.Unconfirmed(ps.term)
+	return version.Has(view.Format, version.EarlyGrants) && ps.state.Refusal(view) == nil && !ps.state.Unconfirmed(ps.term)
 }
 
 // suits reports whether a source has a majority whenever this shard has one, as far as this node can tell.

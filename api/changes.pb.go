@@ -1039,9 +1039,11 @@ func (x *Progress) GetStandby() *StandbyStep {
 type StandbyStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are as in Following, where the second is the last of the cuts.
-	Follower      uint64 `protobuf:"fixed64,1,opt,name=follower,proto3" json:"follower,omitempty"`
-	CutUs         int64  `protobuf:"varint,2,opt,name=cut_us,json=cutUs,proto3" json:"cut_us,omitempty"`
-	ApplyingUs    int64  `protobuf:"varint,3,opt,name=applying_us,json=applyingUs,proto3" json:"applying_us,omitempty"`
+	Follower   uint64 `protobuf:"fixed64,1,opt,name=follower,proto3" json:"follower,omitempty"`
+	CutUs      int64  `protobuf:"varint,2,opt,name=cut_us,json=cutUs,proto3" json:"cut_us,omitempty"`
+	ApplyingUs int64  `protobuf:"varint,3,opt,name=applying_us,json=applyingUs,proto3" json:"applying_us,omitempty"`
+	// With a cut: for each table, a token that covers all that it has. The answer to a step without either time has the last ones.
+	Tokens        []string `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1097,13 @@ func (x *StandbyStep) GetApplyingUs() int64 {
 		return x.ApplyingUs
 	}
 	return 0
+}
+
+func (x *StandbyStep) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
 }
 
 // LoadRequest gives records to a table that does not serve yet. A key that has one already keeps it. From format 6 on
@@ -1267,12 +1276,13 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x19\n" +
 	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x04R\x05owner\x124\n" +
-	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"a\n" +
+	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"y\n" +
 	"\vStandbyStep\x12\x1a\n" +
 	"\bfollower\x18\x01 \x01(\x06R\bfollower\x12\x15\n" +
 	"\x06cut_us\x18\x02 \x01(\x03R\x05cutUs\x12\x1f\n" +
 	"\vapplying_us\x18\x03 \x01(\x03R\n" +
-	"applyingUs\"\x96\x01\n" +
+	"applyingUs\x12\x16\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\x96\x01\n" +
 	"\vLoadRequest\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x122\n" +

@@ -71,12 +71,3 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 	c.data.Adopt(view)
 	return view, nil
 }
-
-// APIKeysForBackup returns the API keys with their hashes, as the catalog has them now. It needs the admin right on all tables.
-func (c *Client) APIKeysForBackup(ctx context.Context) ([]*api.APIKey, error) {
-	whole, err := askFor(ctx, c, api.AdminClient.Catalog, &api.CatalogRequest{Fresh: true, KeyHashes: true})
-	if err == nil && whole.Cluster != c.view().Cluster {
-		return nil, errOtherCluster
-	}
-	return whole.GetApiKeys(), err
-}

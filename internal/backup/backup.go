@@ -38,6 +38,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -337,16 +338,21 @@ func (b *Backup) read(ctx context.Context, untilUs int64) error {
 // Follow cuts again and again, until the context ends or the cluster refuses the caller.
 func (b *Backup) Follow(ctx context.Context) error {
 	defer b.keepHolds(ctx)()
-	confirmAt := time.Now().Add(confirmCuts * b.Every)
+	ctx, stop := context.WithCancel(ctx)
+	var looker sync.WaitGroup
+	defer looker.Wait()
+	defer stop()
+	var suspect atomic.Bool
+	looker.Go(func() { b.lookForMissingFiles(ctx, &suspect) })
 	for last := time.Now(); ; {
 		if sleep(ctx, b.Every-time.Since(last)); ctx.Err() != nil {
 			return nil
 		}
 		last = time.Now()
 		err := b.cut(ctx)
-		if began := time.Now(); err == nil && began.After(confirmAt) {
+		if err == nil && suspect.Load() {
 			err = b.confirm(ctx)
-			confirmAt = time.Now().Add(max(confirmCuts*b.Every, min(confirmPart*time.Since(began), b.Keep)))
+			suspect.Store(false)
 		}
 		switch {
 		case err == nil:
@@ -356,5 +362,21 @@ func (b *Backup) Follow(ctx context.Context) error {
 			b.Warn(err)
 			last = time.Now()
 		}
+	}
+}
+
+// lookForMissingFiles runs beside the cuts, since it takes minutes in a large backup, and a standby would fall behind by as much.
+func (b *Backup) lookForMissingFiles(ctx context.Context, suspect *atomic.Bool) {
+	for took := time.Duration(0); ; {
+		if sleep(ctx, max(confirmCuts*b.Every, min(confirmPart*took, b.Keep))); ctx.Err() != nil {
+			return
+		}
+		began := time.Now()
+		if m, err := archive.Load(ctx, b.store); err == nil { // The cuts tell of a store that fails.
+			if lacking, _ := m.Lacking(ctx, b.store, b.listing(ctx)); len(lacking) > 0 {
+				suspect.Store(true)
+			}
+		}
+		took = time.Since(began)
 	}
 }

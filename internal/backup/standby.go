@@ -72,6 +72,8 @@ type follower struct {
 	fenced bool
 	// keys are the API keys that it last gave the standby, unless it has yet to.
 	keys *[]archive.Key
+	// tokens is nil until its first step.
+	tokens *tableTokens
 }
 
 func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options FollowOptions) *follower {
@@ -242,9 +244,12 @@ func (f *follower) alter(ctx context.Context, req *api.AlterRequest) error {
 	return asTakeover(alter(ctx, f.client, req))
 }
 
-func (f *follower) note(ctx context.Context, cutUs, applyingUs int64) error {
-	step := &api.Progress{Standby: &api.StandbyStep{Follower: f.digest, CutUs: cutUs, ApplyingUs: applyingUs}}
-	return asTakeover(persist(ctx, func() error { return f.client.NoteProgress(ctx, step) }))
+func (f *follower) note(ctx context.Context, step *api.StandbyStep) error {
+	step.Follower = f.digest
+	return asTakeover(persist(ctx, func() error {
+		_, err := f.client.StepStandby(ctx, step)
+		return err
+	}))
 }
 
 // step takes the standby to a manifest's last cut.
@@ -262,6 +267,13 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 		}
 		return f.step(ctx, m)
 	}
+	if f.tokens == nil {
+		tokens, err := loadTokens(ctx, f.client, f.digest)
+		if err != nil {
+			return err
+		}
+		f.tokens = tokens
+	}
 	following := view.Role().Following
 	fromUs := topology.LastCutUs(following)
 	if begunUs := max(fromUs, following.ApplyingUs); m.ThroughUs < begunUs {
@@ -276,8 +288,10 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	if err != nil {
 		return err
 	}
-	if m.ThroughUs > fromUs {
-		if err := f.note(ctx, 0, m.ThroughUs); err != nil {
+	// An old cut is applied again if a table has lost writes, or an index has failed.
+	moves := m.ThroughUs > fromUs || following.ApplyingUs != 0 || f.needsMending(view)
+	if moves {
+		if err := f.note(ctx, &api.StandbyStep{ApplyingUs: m.ThroughUs}); err != nil {
 			return err
 		}
 	}
@@ -288,13 +302,20 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	if err := f.advanceAll(ctx, tables, m.ThroughUs); err != nil {
 		return asTakeover(err)
 	}
-	if m.ThroughUs > fromUs {
-		if err := f.note(ctx, m.ThroughUs, 0); err != nil {
+	if moves {
+		if err := f.note(ctx, &api.StandbyStep{CutUs: m.ThroughUs, Tokens: f.tokens.keep(tables)}); err != nil {
 			return err
 		}
 	}
 	f.Reached(time.UnixMicro(m.ThroughUs))
 	return nil
+}
+
+func (f *follower) needsMending(view *topology.View) bool {
+	failed := func(x *api.Index) bool { return x.State == api.Index_FAILED }
+	return slices.ContainsFunc(view.Tables(), func(t *api.Table) bool {
+		return t.Standby != nil && (f.tokens.lost(t.Id) || slices.ContainsFunc(t.Indexes, failed))
+	})
 }
 
 func (f *follower) followKeys(ctx context.Context, m *archive.Manifest) error {

@@ -77,7 +77,8 @@ func (f *follower) pair(view *topology.View, copies []*archive.Copy) (tables []f
 			from.atUs = max(from.atUs, topology.LastCutUs(view.Role().GetFollowing()))
 		}
 		at := slices.IndexFunc(copies, func(c *archive.Copy) bool { return c.TableID == from.table && c.Table == t.Name })
-		if t.Dropping || t.Origin.GetFollower() == 0 || t.PromotedCutMs != 0 || from.backup != f.backup || at < 0 || !copies[at].Has(from.atUs) {
+		hasServed := t.Origin.GetFollower() == 0 || t.PromotedCutMs != 0
+		if t.Dropping || hasServed || f.tokens.lost(t.Id) || from.backup != f.backup || at < 0 || !copies[at].Has(from.atUs) {
 			strays = append(strays, t)
 		} else {
 			tables = append(tables, followed{t, copies[at], from.atUs})
@@ -95,7 +96,9 @@ func (f *follower) dropStray(ctx context.Context, t *api.Table, copies []*archiv
 		if err := c.Check(ctx, f.store, archive.Listing{}); err != nil {
 			return err
 		}
-		if from := sourceOf(t); from.backup == f.backup && from.table == c.TableID {
+		if f.tokens.lost(t.Id) {
+			f.Warn(fmt.Errorf("table %s is restored again, since %w", t.Name, errLostWrites))
+		} else if from := sourceOf(t); from.backup == f.backup && from.table == c.TableID {
 			f.Warn(fmt.Errorf("the backup no longer has the changes that table %s needs, so the table is restored again", t.Name))
 		}
 	}
@@ -172,6 +175,9 @@ func (f *follower) advance(ctx context.Context, t followed, toUs int64) error {
 	if err == nil && t.copy.LastUs > t.fromUs && toUs > t.fromUs {
 		err = f.applyChanges(ctx, t, toUs)
 	}
+	if err == nil {
+		err = f.checkTokens(ctx, t.Id)
+	}
 	if err != nil {
 		return err
 	}
@@ -193,6 +199,13 @@ func (f *follower) advance(ctx context.Context, t followed, toUs int64) error {
 		}
 	}
 	return nil
+}
+
+func (f *follower) checkTokens(ctx context.Context, table api.TableID) error {
+	if f.promoting {
+		return f.tokens.check(ctx, f.client, table, 0)
+	}
+	return f.tokens.check(ctx, f.client, table, checkTokensEvery)
 }
 
 func (f *follower) alterTable(ctx context.Context, t *api.Table, req *api.AlterRequest) error {

@@ -36,6 +36,11 @@ func (f *follower) applyChanges(ctx context.Context, t followed, toUs int64) err
 	if err == nil && len(waiting) > 0 {
 		err = f.handOver(ctx, t.Table, waiting)
 	}
+	if errors.Is(err, client.ErrDuplicate) && !errors.Is(err, errInDoubt) { // The holder may have lost the write that gave the value up.
+		if err := f.tokens.check(ctx, f.client, t.Id, 0); err != nil {
+			return err
+		}
+	}
 	refusal, _ := errors.AsType[*api.Error](err)
 	inTheWay := func(x *api.Index) bool { return refusal.Code == api.Error_INVALID || x.Definition.Unique }
 	switch refusal.GetCode() {
@@ -104,7 +109,9 @@ func (f *follower) writeAll(ctx context.Context, writes []*api.WriteRequest) (re
 		var obstacle error
 		for i, result := range f.client.BulkWrite(ctx, writes, nil) {
 			switch err := result.Error; {
-			case err == nil, err.Code == api.Error_NOT_FOUND && err.Reason == api.Error_OTHER:
+			case err == nil:
+				failure = worse(failure, f.tokens.add(result.Reply.GetToken()))
+			case err.Code == api.Error_NOT_FOUND && err.Reason == api.Error_OTHER:
 			case err.Code == api.Error_DUPLICATE:
 				refused = append(refused, writes[i])
 			case err.Code == api.Error_OVERLOADED, err.Code == api.Error_UNAVAILABLE, err.Code == api.Error_INDEX_NOT_READY:
@@ -178,10 +185,14 @@ func (f *follower) writeTogether(ctx context.Context, writes []*api.WriteRequest
 	}
 	var unknown error
 	err := persist(ctx, func() (err error) {
+		made := &api.TransactReply{Results: make([]*api.WriteReply, 1)}
 		if len(writes) == 1 {
-			_, err = f.client.Write(ctx, writes[0])
+			made.Results[0], err = f.client.Write(ctx, writes[0])
 		} else {
-			_, err = f.client.Transact(ctx, &api.TransactRequest{Writes: writes})
+			made, err = f.client.Transact(ctx, &api.TransactRequest{Writes: writes})
+		}
+		for i := 0; err == nil && i < len(made.Results); i++ {
+			err = f.tokens.add(made.Results[i].Token)
 		}
 		if errors.Is(err, client.ErrOutcomeUnknown) { // Another call would not settle this one.
 			unknown, err = doubtful(err), nil

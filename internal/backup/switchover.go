@@ -91,7 +91,10 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 		promote.Epoch--
 	case following == nil:
 	case options.WithoutBackup:
-		if err := checkWhole(view); err != nil && !options.AcceptPartialCut {
+		if options.AcceptPartialCut {
+			break
+		}
+		if err := checkWhole(ctx, c, view); err != nil {
 			return Promoted{}, fmt.Errorf("%w; promote it with the backup, or add --accept-partial-cut", err)
 		}
 	default:
@@ -118,13 +121,24 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 }
 
 // checkWhole is for a standby whose backup cannot be read.
-func checkWhole(view *topology.View) error {
-	if following := view.Role().Following; following.ApplyingUs != 0 {
+func checkWhole(ctx context.Context, c *client.Client, view *topology.View) error {
+	following := view.Role().Following
+	if following.ApplyingUs != 0 {
 		return fmt.Errorf("the standby may have only a part of the changes up to %s, and so parts of transactions", archive.Moment(following.ApplyingUs))
 	}
+	tokens, err := loadTokens(ctx, c, following.Follower)
+	if err != nil {
+		return err
+	}
 	for _, t := range view.Tables() {
+		if t.Standby == nil || t.Dropping {
+			continue
+		}
+		if err := tokens.check(ctx, c, t.Id, 0); err != nil {
+			return fmt.Errorf("table %s: %w", t.Name, err)
+		}
 		for _, x := range t.Indexes {
-			if t.Standby != nil && x.Definition.Unique && topology.IndexNamed(t, x.Name) == x && x.State != api.Index_READY {
+			if x.Definition.Unique && topology.IndexNamed(t, x.Name) == x && x.State != api.Index_READY {
 				return fmt.Errorf("the unique index %s/%s is not ready", t.Name, x.Name)
 			}
 		}

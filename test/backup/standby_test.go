@@ -363,6 +363,33 @@ func TestAPromotionEndsACutThatTheFollowerLeftInPart(t *testing.T) {
 	s.has("others", p.read("others"))
 }
 
+func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
+	p := smallPair(t)
+	ctx, s := t.Context(), p.standby
+	stop := p.follow(p.place, backup.FollowOptions{})
+	p.catchUp()
+	putBack := s.copyDisks()
+	p.put("accounts", account{1, "a", "lost on the standby"})
+	p.catchUp()
+	p.check(stop())
+	step := &api.StandbyStep{Follower: s.view().Role().Following.Follower}
+	tokens, err := s.StepStandby(ctx, step)
+	p.check(err)
+
+	t.Log("The shards go back, and the catalog is as if it came from a later copy.")
+	putBack()
+	step.CutUs, step.Tokens = p.backup.Manifest().ThroughUs, tokens
+	eventually(t, "the catalog is up", func() bool {
+		_, err := s.StepStandby(ctx, step)
+		return err == nil
+	})
+	_, err = p.promote(backup.PromoteOptions{WithoutBackup: true})
+	s.refused(err, "has lost writes")
+	_, err = p.promote(backup.PromoteOptions{})
+	s.check(err)
+	s.has("accounts", p.read("accounts"))
+}
+
 func TestADemotionCanBeUndone(t *testing.T) {
 	p := smallPair(t)
 	ctx := t.Context()

@@ -1,14 +1,20 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 )
 
 // Every cut stores the manifest, and a standby reads it several times a second. So it names only the latest files itself.
+
+const listReaders = 16
 
 // shorten moves a copy's files into a list if they are many, and perhaps its lists into another.
 func (c *Copy) shorten(ctx context.Context, s store.Store, mayNest bool) error {
@@ -53,29 +59,42 @@ func (c *Copy) ChangesAfter(ctx context.Context, s store.Store, afterUs int64) (
 }
 
 // filesAndLists does not open the lists that are known to end by some time.
-func (c *Copy) filesAndLists(ctx context.Context, s store.Store, afterUs int64) (all []File, _ error) {
-	var add func([]File) error
-	add = func(files []File) error {
-		for _, f := range files {
-			if all = append(all, f); f.Kind != List || f.LastUs != 0 && f.LastUs <= afterUs {
-				continue
-			}
+func (c *Copy) filesAndLists(ctx context.Context, s store.Store, afterUs int64) ([]File, error) {
+	return withListed(ctx, s, slices.Concat(c.Lists, c.Files), afterUs)
+}
+
+// withListed puts the files of each list after it.
+func withListed(ctx context.Context, s store.Store, files []File, afterUs int64) (all []File, _ error) {
+	listed := make([][]File, len(files))
+	var readers errgroup.Group
+	readers.SetLimit(listReaders)
+	for i, f := range files {
+		if f.Kind != List || cmp.Or(f.LastUs, math.MaxInt64) <= afterUs {
+			continue
+		}
+		readers.Go(func() error {
 			text, err := f.get(ctx, s)
 			if err != nil {
 				return err
 			}
-			var listed []File
-			if err := json.Unmarshal(text, &listed); err != nil {
+			if err := json.Unmarshal(text, &listed[i]); err != nil {
 				return damaged(s, f.Name, err.Error())
 			}
-			if err := add(listed); err != nil {
-				return err
-			}
-		}
-		return nil
+			return nil
+		})
 	}
-	if err := add(slices.Concat(c.Lists, c.Files)); err != nil {
+	if err := readers.Wait(); err != nil {
 		return nil, err
+	}
+	for i, f := range files {
+		if all = append(all, f); listed[i] == nil {
+			continue
+		}
+		inner, err := withListed(ctx, s, listed[i], afterUs)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, inner...)
 	}
 	return all, nil
 }

@@ -3,9 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
+	"math"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
@@ -74,21 +76,19 @@ func (m *Manifest) Unused(ctx context.Context, s store.Store, names []string) ([
 		keep := func(name string) bool { return used[fileID(name)] || !fileName.MatchString(name) }
 		return slices.DeleteFunc(slices.Clone(names), keep)
 	}
-	for _, c := range m.Copies {
-		for _, f := range slices.Concat(c.Files, c.Lists) {
-			used[fileID(f.Name)] = true
+	// After most cuts the manifest itself names every new file, and after nearly all others its latest lists do.
+	for _, afterUs := range []int64{math.MaxInt64, m.ThroughUs - time.Minute.Microseconds(), 0} {
+		for _, c := range m.Copies {
+			files, err := c.filesAndLists(ctx, s, afterUs)
+			if err != nil {
+				return nil, err
+			}
+			for _, f := range files {
+				used[fileID(f.Name)] = true
+			}
 		}
-	}
-	if len(unused()) == 0 { // So it is after most cuts, which then need not read the lists.
-		return nil, nil
-	}
-	for _, c := range m.Copies {
-		files, err := c.filesAndLists(ctx, s, 0)
-		if err != nil {
-			return nil, err
-		}
-		for _, f := range files {
-			used[fileID(f.Name)] = true
+		if len(unused()) == 0 {
+			return nil, nil
 		}
 	}
 	return unused(), nil

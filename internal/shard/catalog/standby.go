@@ -191,15 +191,26 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 		l.confirm(r, func() { r.Fail(roleChanged()) })
 		return
 	}
-	e := l.edit()
+	if step.CutUs == 0 && step.ApplyingUs == 0 {
+		l.confirm(r, func() {
+			answer(r, &wire.CatalogReply{Standby: decode[api.StandbyStep](l.machine.space.Get([]byte{standbyKey}))})
+		})
+		return
+	}
+	e, change := l.edit(), &wire.CatalogChange{}
 	f := e.role().Following
 	if step.CutUs > topology.LastCutUs(f) {
 		f.Cuts = withCut(f.Cuts, &api.ReachedCut{CutUs: step.CutUs, ReachedUs: l.term.ClusterTime().UnixMicro()})
 	}
-	if f.ApplyingUs = max(f.ApplyingUs, step.ApplyingUs); f.ApplyingUs <= topology.LastCutUs(f) {
-		f.ApplyingUs = 0
+	switch {
+	case step.ApplyingUs >= max(topology.LastCutUs(f), f.ApplyingUs):
+		f.ApplyingUs = step.ApplyingUs
+	case step.CutUs >= max(topology.LastCutUs(f), f.ApplyingUs):
+		// The tokens grow with the shards, so they are in no node's view.
+		f.ApplyingUs, change.Standby = 0, &api.StandbyStep{Tokens: step.Tokens}
 	}
-	l.commit(e, func() { answer(r, &wire.CatalogReply{}) })
+	change.Delta = e.delta()
+	l.propose(change, func() { answer(r, &wire.CatalogReply{}) })
 }
 
 // withCut makes room by leaving out the cut whose neighbours are closest for their age. So the gaps grow with the age, and

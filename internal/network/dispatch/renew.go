@@ -1,0 +1,45 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// RenewToken has every shard of a table check some tokens, and returns one for all that they have now.
+func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []string) (string, error) {
+	table, err := d.loadedTable(ctx, id)
+	if err != nil {
+		return "", err
+	}
+	var calls errgroup.Group
+	calls.SetLimit(maxScanCalls)
+	latest := make([]token.Token, len(table.Ranges))
+	for i, r := range table.Ranges {
+		calls.Go(func() error {
+			k := d.newCall()
+			k.request.Load = &api.LoadRequest{Table: id, Tokens: tokens}
+			span := &api.HashSpan{First: r.Start, Last: topology.LastHash(table.Ranges, i)}
+			reply, err := k.doAtSpan(ctx, span, func(view *topology.View) (*api.Table, error) { return undropped(view, id) })
+			if err == nil {
+				latest[i], err = token.Parse(reply.GetWrite().GetToken())
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); errors.Is(err, errResharded) {
+		return d.RenewToken(ctx, id, tokens)
+	} else if err != nil {
+		return "", err
+	}
+	var all token.Token
+	for _, t := range latest {
+		all.Add(t)
+	}
+	return all.String(), nil
+}

@@ -30,7 +30,7 @@ type watched struct {
 
 // autoshard begins at most one change at a time, so that the next is judged with this one's shards counted.
 func (l *leader) autoshard(e *edit) {
-	if l.noAutoReshard() || !l.hasFormat4() || l.term.Now() < l.watches.due {
+	if l.noAutoReshard() || l.term.Now() < l.watches.due {
 		return
 	}
 	l.watches.due = l.term.Now() + l.sizingLimits().LookInterval()

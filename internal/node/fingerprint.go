@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
-	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/trust"
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // renewInterval is how soon a snapshot of the volume stops fitting. Until then only the log's deadlines give away a restore
@@ -30,17 +32,14 @@ func (n *node) openFingerprint() error {
 	return nil
 }
 
-// judgeLog settles whether the directory is a copy, by what only its open log can show.
-// Files that were rewritten have lost nothing if the marker vouches for them, as after a crash and a chown.
-func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
-	vouched := n.marker.Vouches(host.LastRun(logs), logs.FoundEnd())
+// judgeLog stores whether the directory is a copy, which may show only once its log is open.
+func (n *node) judgeLog(logs *raftlog.Store, rewritten bool, place *wire.CatalogReply) (err error) {
+	dir := trust.Directory{Unproven: n.fingerprint.Unproven(), Rewritten: rewritten}
 	switch {
-	case rewritten && !vouched:
+	case trust.Gather(dir, n.marker, logs, new(topology.View).Apply(place.Delta), place.Node).ShowsCopy():
 		err = n.withRoom(func() error { return n.fingerprint.SetOrigin(fingerprint.Copied) })
-	case n.fingerprint.Unproven():
-		if vouched {
-			n.fingerprint.Prove()
-		}
+	case dir.Unproven:
+		n.fingerprint.Prove()
 		err = n.withRoom(n.fingerprint.Renew)
 	}
 	if err != nil {

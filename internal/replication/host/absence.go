@@ -28,9 +28,9 @@ func (h *Host) openLogAndTrackAbsences() {
 	cfg, c := &h.cfg, h.control
 	presentAt, absent, known := cfg.Marker.PresentAt()
 	c.openLog()
-	if c.firstRun { // The node has only just been given its view.
+	if c.verdict.FirstRun { // The node has only just been given its view.
 		presentAt, absent, known = cfg.Uptime(), false, true
-	} else if !c.vouched {
+	} else if !c.verdict.SameBoot {
 		known = false
 	}
 	tracking := absence.Config{
@@ -39,7 +39,7 @@ func (h *Host) openLogAndTrackAbsences() {
 	h.absences.Tracker = absence.NewTracker(tracking, presentAt, absent, known)
 	// Nodes that restart without an absence ask nobody before they serve. They must not confirm writes in a life so
 	// short that it fits between two probes of a give-up.
-	if !c.firstRun && !h.absences.Lasts() {
+	if !c.verdict.FirstRun && !h.absences.Lasts() {
 		h.absences.campaignFrom = c.Now() + absence.SteadyAfter
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
-	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A store that is a copy becomes the node's own in two steps, and each is stored before it counts. Once it has saved a
@@ -45,11 +43,12 @@ func (c *control) followOrigin() {
 	})
 }
 
-// LastRun returns the run that last opened a log which no host has opened yet, or 0.
-func LastRun(store *raftlog.Store) uint64 {
-	logs, found := store.Logs(), &wire.NodeMeta{}
-	if len(logs) > 0 && logs[0].ID() == nodeLog {
-		wire.MustDecode(found, logs[0].Meta())
+// advanceOrigin notes how far this lane's part of a copied store has caught up.
+func (w *worker) advanceOrigin() {
+	w.replicas.EndCopyIfCaughtUp()
+	if !w.replicas.Start.Copy {
+		w.origin.Store(uint32(fingerprint.Own))
+	} else if w.replicas.HasSavedLiveView() {
+		w.origin.Store(uint32(fingerprint.CatchingUp))
 	}
-	return found.Run
 }

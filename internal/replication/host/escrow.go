@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/escrow"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -144,14 +143,9 @@ func (c *control) logTicket() {
 
 // beginClaim follows a ticket that the log has. The replicas are opened as current, and hear nothing until that is shown.
 func (c *control) beginClaim(found *wire.NodeMeta) {
-	cfg := &c.host.cfg
-	if cfg.Origin != fingerprint.Own || c.host.logsMayBeMissing() {
-		c.meta.Incarnation = cfg.Run // The marker alone no longer vouches, since the escrow may go to another disk.
-		return
-	}
-	c.escrows.claim = escrow.NewClaim(found.Ticket, cfg.Run, c.vouched)
+	c.escrows.claim = escrow.NewClaim(found.Ticket, c.host.cfg.Run, c.verdict.SameBoot)
 	c.escrows.unproven.Store(true)
-	c.meta.Incarnation, c.meta.Ticket = found.Incarnation, c.escrows.claim.Ticket
+	c.meta.Ticket = c.escrows.claim.Ticket
 	c.meta.BoundTo, c.meta.BoundAt = c.inherited, found.BoundAt // This run may end at once.
 }
 

@@ -5,22 +5,22 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
-// AdvanceOrigin returns how far this lane's part of a copied store has caught up.
+// HasSavedLiveView reports whether a restart would find a view that the live catalog has confirmed.
+func (s *Set) HasSavedLiveView() bool { return s.standing.Confirmed && s.hasSavedView() }
+
+// EndCopyIfCaughtUp makes this lane's part of a copied store the node's own, once it is time.
 //
 // It is not enough that the replicas which the copy holds have rejoined. The node's own disk may have held later ones,
 // which are made again, empty, only by the latest view, and only once an unlisted replica of their shard has gone.
-func (s *Set) AdvanceOrigin() fingerprint.Origin {
-	if s.Origin == fingerprint.Own || !s.standing.Confirmed || !s.hasSavedView() {
-		return s.Origin
+func (s *Set) EndCopyIfCaughtUp() {
+	if !s.Start.Copy || !s.HasSavedLiveView() {
+		return
 	}
-	s.Origin = fingerprint.CatchingUp
 	if s.Rejoining() == 0 && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.rejoin.Unlisted() }) {
-		s.Origin = fingerprint.Own
+		s.Start.Copy = false
 	}
-	return s.Origin
 }
 
 // hasSavedView reports whether a restart would find the node's present view.

@@ -41,14 +41,14 @@ func (s *Set) Follow(saved *topology.View) {
 
 // mayHaveLost reports whether a gap in the log may be why the node lacks a replica.
 func (s *Set) mayHaveLost(id api.ReplicaID) bool {
-	return id <= s.MissingThrough && !slices.Contains(s.NotMissing, id)
+	return id <= s.Start.MissingThrough && !slices.Contains(s.Start.NotMissing, id)
 }
 
 // accountFor notes that a replica which is about to go has outlived the log's gaps, and has got back whatever those
 // took.
 func (s *Set) accountFor(r *replica) {
 	if s.mayHaveLost(r.id) && !r.meta.Damaged() {
-		s.NotMissing = append(s.NotMissing, r.id)
+		s.Start.NotMissing = append(s.Start.NotMissing, r.id)
 		s.StoreNotMissing(r.id)
 	}
 }
@@ -174,8 +174,8 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	}
 	switch {
 	case s.neverHeld(sh, m):
-		meta.MarkNew(s.Incarnation)
-	case m.Replica <= s.MissingThrough:
+		meta.MarkNew(s.Start.Incarnation)
+	case m.Replica <= s.Start.MissingThrough:
 		meta.MarkDamaged(nil)
 		s.mustBeRepairable(sh.Id)
 	}
@@ -194,11 +194,11 @@ func (s *Set) neverHeld(sh *api.Shard, m *api.Member) bool {
 	switch m.Incarnation {
 	case s.Run:
 		return true
-	case s.Incarnation:
+	case s.Start.Incarnation:
 		// The view that a run starts with may be older than the log, and list a replica that has come and gone.
-		return s.saved.Version >= s.SavedView
+		return s.saved.Version >= s.Start.SavedView
 	default:
 		// The first catalog names runs that were still blank, and may have ended since.
-		return s.FirstRun && sh.Id == api.CatalogShard && membership.Find(sh.Founders, m.Replica) != nil
+		return s.Start.FirstRun && sh.Id == api.CatalogShard && membership.Find(sh.Founders, m.Replica) != nil
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -18,7 +17,7 @@ import (
 func (r *replica) listPending(req *shard.Request) {
 	defer req.Reply(&wire.Reply{})
 	machine, can := r.machine.(shard.PendingLister)
-	if !can || r.meta.Damaged() || r.set.Origin != fingerprint.Own {
+	if !can || r.meta.Damaged() || r.set.Start.Copy {
 		return
 	}
 	dark := r.darkNodes()

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/replication/trust"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
@@ -88,7 +89,7 @@ func rigOf(t *testing.T, plan *api.Shard, member *api.Member, node api.NodeID) *
 	lane := new(sched.Loop).NewLane(1, nil, noOwner{})
 	lane.Clock = stoppedClock{}
 	s := NewSet(Site{
-		Node: g.node, Self: node, Run: rigIncarnation + 1, Incarnation: rigIncarnation, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),
+		Node: g.node, Self: node, Run: rigIncarnation + 1, Start: trust.Verdict{Incarnation: rigIncarnation}, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),
 		Open: func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return blank{} },
 		Log:  slog.New(slog.DiscardHandler), Counters: &Counters{}, Terms: &Terms{},
 		KeepDamagedFiles: func() { g.keptFiles = true }, Fatal: func(err error) { t.Fatal(err) },

@@ -27,9 +27,10 @@ const unconfirmedFor = 2 * time.Second
 // inquiry is how a replica of the catalog asks the others whether they have given it up. Any one of them may have gone
 // on alone, so all must answer. The question is a ReadIndex round of no term, whose answer shows the crash vector.
 type inquiry struct {
+	r              *replica
 	absence, round uint64
 	askAt          time.Duration
-	answered       []api.ReplicaID
+	heard          []api.ReplicaID
 }
 
 func (s *Set) latestAbsence() (number uint64, lasts bool) {
@@ -55,7 +56,7 @@ func (s *Set) tickAbsence() {
 			r.term.stepDownUnlessConfirmed()
 		}
 		if r.shard == api.CatalogShard {
-			r.inquire(number)
+			r.inquiry.ask(number)
 		}
 	}
 }
@@ -78,22 +79,23 @@ func (t *term) stepDownUnlessConfirmed() {
 	}
 }
 
-// leadsAloneAfterAbsence reports whether this replica needs no follower for a majority, and may have been given up.
+// leadsAlone reports whether this replica needs no follower for a majority, and may have been given up.
 // A demoted replica may have gone on in its place, or the shard may have been dropped.
-func (r *replica) leadsAloneAfterAbsence() bool {
+func (q *inquiry) leadsAlone() bool {
+	r := q.r
 	if r.term == nil || len(r.voters()) > 1 {
 		return false
 	}
 	number, lasts := r.set.latestAbsence()
-	return lasts && (r.shard != api.CatalogShard || len(r.unheardSince(number)) > 0)
+	return lasts && (r.shard != api.CatalogShard || len(q.unheardSince(number)) > 0)
 }
 
-func (r *replica) inquire(absence uint64) {
-	q, now := &r.inquiry, r.set.Lane.Now()
+func (q *inquiry) ask(absence uint64) {
+	r, now := q.r, q.r.set.Lane.Now()
 	if q.absence != absence {
-		*q = inquiry{absence: absence, round: r.set.Run + absence}
+		*q = inquiry{r: r, absence: absence, round: r.set.Run + absence}
 	}
-	unheard := r.unheardSince(absence)
+	unheard := q.unheardSince(absence)
 	if len(unheard) == 0 {
 		r.set.Absence.SetCatalogHeard(absence)
 		return
@@ -109,17 +111,17 @@ func (r *replica) inquire(absence uint64) {
 	}
 }
 
-// inquiryAnswered counts only a replica with the same crash vector. Any other is sent this one's, and answers with its
+// hear counts only a replica with the same crash vector. Any other is sent this one's, and answers with its
 // own, which has the give-up if there was one.
-func (r *replica) inquiryAnswered(from api.NodeID, m *wire.ReadIndex) {
-	q := &r.inquiry
-	if m.Round == q.round && r.heeds(from, m.VectorHash, m.From, m.To) && !slices.Contains(q.answered, m.From) {
-		q.answered = append(q.answered, m.From)
+func (q *inquiry) hear(from api.NodeID, m *wire.ReadIndex) {
+	if m.Round == q.round && q.r.heeds(from, m.VectorHash, m.From, m.To) && !slices.Contains(q.heard, m.From) {
+		q.heard = append(q.heard, m.From)
 	}
 }
 
 // unheardSince returns the replicas that could have gone on without this one, and have not answered during an absence.
-func (r *replica) unheardSince(absence uint64) []*api.Member {
+func (q *inquiry) unheardSince(absence uint64) []*api.Member {
+	r := q.r
 	group, plan := r.applied.Group, r.set.View().Shard(r.shard)
 	others := slices.Clone(group.Voters)
 	if group.Removed != nil {
@@ -133,14 +135,15 @@ func (r *replica) unheardSince(absence uint64) []*api.Member {
 		others = append(others, promotion.Member)
 	}
 	return slices.DeleteFunc(others, func(m *api.Member) bool {
-		answered := r.inquiry.absence == absence && slices.Contains(r.inquiry.answered, m.Replica)
+		answered := q.absence == absence && slices.Contains(q.heard, m.Replica)
 		return answered || m.Replica == r.id || r.rejoin.IsGivenUp(m.Replica)
 	})
 }
 
-// reportAbsence names the dead nodes for which a catalog without a leader waits. Otherwise it returns nil.
-func (r *replica) reportAbsence() *wire.Report {
-	if r.shard != api.CatalogShard || r.leader != 0 && !r.leadsAloneAfterAbsence() {
+// report names the dead nodes for which a catalog without a leader waits. Otherwise it returns nil.
+func (q *inquiry) report() *wire.Report {
+	r := q.r
+	if r.shard != api.CatalogShard || r.leader != 0 && !q.leadsAlone() {
 		return nil
 	}
 	number, lasts := r.set.latestAbsence()
@@ -148,7 +151,7 @@ func (r *replica) reportAbsence() *wire.Report {
 		return nil
 	}
 	var down []api.NodeID
-	for _, m := range r.unheardSince(number) {
+	for _, m := range q.unheardSince(number) {
 		if r.set.Peer(m.Node).Down {
 			down = append(down, m.Node)
 		}

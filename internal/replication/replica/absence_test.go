@@ -24,14 +24,14 @@ func TestAnInquiryDoesNotWaitForAVoterWhoseNodeHoldsAnEarlierReplica(t *testing.
 		asker := rigOf(t, later, later.Members[0], 1)
 		others := map[api.ReplicaID]*rig{2: rigOf(t, later, later.Members[1], 2), 4: rigOf(t, onThird, onThird.Members[2], 3)}
 		asker.set.Absence = unheeded{}
-		asker.inquire(absence)
+		asker.inquiry.ask(absence)
 		for _, question := range asker.node.sent {
 			other := others[question.GetReadIndex().GetTo()]
 			if terms := other.set.Terms; terms.Answer(question.GetReadIndex(), 0, 0) || terms.AnswerInPlace(question) { // As a host does.
 				asker.set.Receive(other.set.Self, question)
 			}
 		}
-		return asker.unheardSince(absence)
+		return asker.inquiry.unheardSince(absence)
 	}
 	if awaited := unheard(later); len(awaited) > 0 {
 		t.Fatalf("without a restore it waits for %v", awaited)

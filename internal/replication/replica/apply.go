@@ -42,7 +42,7 @@ func (r *replica) apply(m *raftpb.Message) {
 
 func (r *replica) applyEntry(e *raftpb.Entry) {
 	applied := false
-	defer r.noteCrash(e.GetIndex(), &applied)
+	defer r.set.crashing.note(r, e.GetIndex(), &applied)
 	term := api.Term(e.GetTerm())
 	invariant.Check(e.GetIndex() == r.applied.Index+1 && term >= r.applied.Term, "entries are applied in order, with no gap")
 	invariant.Check(e.GetIndex() <= r.log.LastIndex(), "a replica applies only what its own log has")
@@ -92,7 +92,7 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 		switch {
 		case len(command) == 0: // It only shows that a majority has the log: see discard.go.
 		case command[0] == checkCommand:
-			span = r.applyCheck(command[1:])
+			span = r.checksums.apply(command[1:])
 		default:
 			invariant.Check(!failpoint.SkipAt("apply", uint32(r.shard)), "a test has not broken this shard")
 			result = r.machine.Apply(command)
@@ -103,7 +103,7 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 		}
 	}
 	if span != nil {
-		r.beginHashing(span)
+		r.checksums.begin(span)
 	}
 }
 

@@ -125,7 +125,7 @@ func (t *term) leadership() *wire.Leadership {
 func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	switch t := r.term; {
 	case m.Term == 0:
-		r.inquiryAnswered(from, m)
+		r.inquiry.hear(from, m)
 	case t == nil || m.Term != t.number:
 	case m.From == 0: // It is from outside the group.
 		t.roundAnswered(from, m)

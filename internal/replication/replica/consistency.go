@@ -28,7 +28,7 @@ func (t *term) CanHash(id api.ReplicaID) bool {
 func (t *term) OffLog(id api.ReplicaID) bool { return id != t.r.id && t.needsSnapshot(id) }
 
 func (t *term) AskChecksum(node api.NodeID, index uint64) {
-	t.r.sendChecksum(node, &wire.Checksum{Index: index})
+	t.r.checksums.send(node, &wire.Checksum{Index: index})
 }
 
 func (t *term) ProposeCheck(command *wire.CheckCommand, applied func()) {
@@ -50,16 +50,23 @@ func (r *replica) disputed() bool {
 	return r.applied.GetConsistency().GetNoMajority() && r.shard != api.CatalogShard
 }
 
-// applyCheck returns the span that the command names, if any. It must be hashed once the
+// checksums is a replica's part in a check: it hashes its state, and answers its leader.
+type checksums struct {
+	r      *replica
+	hasher *consistency.Hasher
+}
+
+// apply returns the span that the command names, if any. It must be hashed once the
 // whole entry is applied, because state is never saved in the middle of one.
-func (r *replica) applyCheck(data []byte) *wire.CheckSpan {
+func (c checksums) apply(data []byte) *wire.CheckSpan {
+	r := c.r
 	command := &wire.CheckCommand{}
 	wire.MustDecode(command, data)
 	if command.Span == nil && command.Verdict == nil {
 		r.set.Fatal(fmt.Errorf("entry %d of shard %d has a command that this version of Ledgerline does not know", r.applied.Index, r.shard))
 	}
 	if verdict := command.Verdict; verdict != nil {
-		r.hasher.End()
+		c.hasher.End()
 		consistency.Record(r.applied, verdict, r.set.Self)
 		if slices.Contains(verdict.Rebuild, r.id) {
 			r.after(0, func() { r.set.Rebuild(r.shard, "its checksum differs from that of the majority") })
@@ -68,35 +75,37 @@ func (r *replica) applyCheck(data []byte) *wire.CheckSpan {
 	return command.Span
 }
 
-func (r *replica) beginHashing(span *wire.CheckSpan) {
+func (c checksums) begin(span *wire.CheckSpan) {
+	r := c.r
 	if failpoint.SkipAt("intact-state", uint32(r.shard)) {
 		r.space.Set([]byte("\xffstray"), []byte{1})
 	}
 	r.commitToEngine()
-	r.hasher.Begin(span, r.applied.Index, r.space.Snapshot(), r.machine, func(sum *wire.Checksum) {
+	c.hasher.Begin(span, r.applied.Index, r.space.Snapshot(), r.machine, func(sum *wire.Checksum) {
 		sum.From, sum.CopiedFrom = r.id, r.applied.CopiedFrom
-		r.sendChecksum(r.nodeOf(r.leader), sum)
+		c.send(r.nodeOf(r.leader), sum)
 	})
 }
 
-// receiveChecksum takes a replica's answer, or else a leader's question, which names no sender.
-func (r *replica) receiveChecksum(from api.NodeID, m *wire.Checksum) {
+// receive takes a replica's answer, or else a leader's question, which names no sender.
+func (c checksums) receive(from api.NodeID, m *wire.Checksum) {
+	r := c.r
 	if m.From != 0 {
 		if r.term != nil {
 			r.term.checker.Take(m)
 		}
 		return
 	}
-	sum, known := r.hasher.Result(m.Index)
+	sum, known := c.hasher.Result(m.Index)
 	if sum != nil {
-		r.sendChecksum(from, sum)
+		c.send(from, sum)
 	} else if !known && r.applied.Index >= m.Index {
-		r.sendChecksum(from, &wire.Checksum{Index: m.Index, From: r.id, Missed: true})
+		c.send(from, &wire.Checksum{Index: m.Index, From: r.id, Missed: true})
 	}
 }
 
-func (r *replica) sendChecksum(node api.NodeID, m *wire.Checksum) {
+func (c checksums) send(node api.NodeID, m *wire.Checksum) {
 	if node != 0 {
-		r.send(node, &wire.Envelope{Body: &wire.Envelope_Checksum{Checksum: m}})
+		c.r.send(node, &wire.Envelope{Body: &wire.Envelope_Checksum{Checksum: m}})
 	}
 }

@@ -18,36 +18,43 @@ type Crashes interface {
 	Repeated(replica api.ReplicaID) bool
 }
 
-// noteCrash must be deferred. It lets the panic go on.
-func (r *replica) noteCrash(index uint64, applied *bool) {
-	if !*applied && r.set.Crashes != nil {
-		r.set.Crashes.Note(r.id, index)
+// crashing holds a lane's replicas that are closed for that, and kept for another program.
+type crashing struct {
+	set      *Set
+	replicas []*replica
+}
+
+// note must be deferred. It lets the panic go on.
+func (c *crashing) note(r *replica, index uint64, applied *bool) {
+	if !*applied && c.set.Crashes != nil {
+		c.set.Crashes.Note(r.id, index)
 	}
 }
 
-func (r *replica) keepsCrashing() bool {
-	return r.set.Crashes != nil && r.set.Crashes.Repeated(r.id) && !r.meta.Shelved
+func (c *crashing) repeats(r *replica) bool {
+	return c.set.Crashes != nil && c.set.Crashes.Repeated(r.id) && !r.meta.Shelved
 }
 
-// closeCrashing takes a replica that has just been opened, so its meta has whatever its log has lost.
-func (s *Set) closeCrashing(id api.ShardID) {
+// close takes a replica that has just been opened, so its meta has whatever its log has lost.
+func (c *crashing) close(id api.ShardID) {
+	s := c.set
 	r := s.byShard[id]
-	if r == nil || !r.keepsCrashing() {
+	if r == nil || !c.repeats(r) {
 		return
 	}
 	r.logger.Error("this replica has crashed the node twice at one entry, so it stays closed until the program is replaced; please report this")
 	s.takeOut(r)
-	s.crashing = append(s.crashing, r)
+	c.replicas = append(c.replicas, r)
 	s.releaseOnceSynced(r)
 }
 
-func (s *Set) isCrashing(id api.ReplicaID) bool {
-	return slices.ContainsFunc(s.crashing, func(r *replica) bool { return r.id == id })
+func (c *crashing) has(id api.ReplicaID) bool {
+	return slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.id == id })
 }
 
 // Crashing returns the shards of those replicas.
 func (s *Set) Crashing() (shards []api.ShardID) {
-	for _, r := range s.crashing {
+	for _, r := range s.crashing.replicas {
 		shards = append(shards, r.shard)
 	}
 	return shards

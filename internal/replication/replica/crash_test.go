@@ -15,7 +15,7 @@ func (alwaysCrashing) Repeated(api.ReplicaID) bool { return true }
 func TestANodeSaysNothingOfAReplicaThatKeepsCrashing(t *testing.T) {
 	g := foundedBy(t, 1, 2, 3)
 	g.set.Crashes, g.set.Owns = alwaysCrashing{}, func(api.ShardID) bool { return true }
-	g.set.closeCrashing(rigShard)
+	g.set.crashing.close(rigShard)
 	g.set.Follow(g.node.view)
 	g.node.sent = nil
 	query := &wire.RejoinQuery{From: 2, To: 1, PlacementVersion: g.node.view.Version + 1}

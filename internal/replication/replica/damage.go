@@ -62,13 +62,14 @@ func (s *Set) Damaged() (count uint32) {
 // so that an idle node writes none, and damage to one round leaves the other.
 // With very many replicas a round takes several steps that each cover an equal share of the replicas.
 type summaries struct {
+	set             *Set
 	dueAt           time.Duration
 	appended        uint64
 	step, stepsLeft int
 }
 
-func (s *Set) tickSummaries() {
-	pace, now := &s.summaries, s.Lane.Now()
+func (pace *summaries) tick() {
+	s, now := pace.set, pace.set.Lane.Now()
 	if now < pace.dueAt {
 		return
 	}

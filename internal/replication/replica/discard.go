@@ -26,50 +26,51 @@ const (
 	discardAskInterval = time.Second
 )
 
-// discarding paces a lane's discards.
-type discarding struct {
+// discards has a lane's replicas discard their states, one at a time.
+type discards struct {
+	set *Set
 	// roomAt is when the disk last had room, or was given some.
 	roomAt time.Duration
 	askAt  time.Duration
 }
 
-func (s *Set) tickDiscards() {
-	pace, now := &s.discarding, s.Lane.Now()
-	if s.roomForSnapshot() || pace.roomAt == 0 {
-		pace.roomAt = now
+func (d *discards) tick() {
+	s, now := d.set, d.set.Lane.Now()
+	if s.roomForSnapshot() || d.roomAt == 0 {
+		d.roomAt = now
 	}
-	if now-pace.roomAt < discardAfter || now < pace.askAt {
+	if now-d.roomAt < discardAfter || now < d.askAt {
 		return
 	}
-	pace.askAt = now + discardAskInterval
+	d.askAt = now + discardAskInterval
 	for _, r := range s.replicas {
 		if r.shard == api.CatalogShard || r.term != nil || r.leader == 0 || r.applied.Index <= 1 && r.meta.FormerSpace == 0 {
 			continue
 		}
 		question := &wire.Discard{From: r.id, To: r.leader, Run: s.Run, AskedAt: int64(now), Applied: r.applied.Index}
-		if now-pace.roomAt >= discardShrunkAfter {
-			question.Rows = r.rows()
+		if now-d.roomAt >= discardShrunkAfter {
+			question.Rows = rowsOf(r)
 		}
-		r.sendDiscard(r.nodeOf(r.leader), question)
+		sendDiscard(r, r.nodeOf(r.leader), question)
 	}
 }
 
-func (r *replica) rows() uint64 {
+func rowsOf(r *replica) uint64 {
 	if counted, ok := r.machine.(shard.Counted); ok {
 		return counted.Rows()
 	}
 	return 0
 }
 
-func (r *replica) sendDiscard(node api.NodeID, m *wire.Discard) {
+func sendDiscard(r *replica, node api.NodeID, m *wire.Discard) {
 	if node != 0 {
 		r.send(node, &wire.Envelope{Body: &wire.Envelope_Discard{Discard: m}})
 	}
 }
 
-func (r *replica) receiveDiscard(from api.NodeID, m *wire.Discard) {
+func (d *discards) receive(r *replica, from api.NodeID, m *wire.Discard) {
 	if m.Committed != 0 {
-		r.discard(m)
+		d.carryOut(r, m)
 	} else if r.term != nil && r.term.leader != nil {
 		r.term.considerDiscard(from, m)
 	}
@@ -78,7 +79,7 @@ func (r *replica) receiveDiscard(from api.NodeID, m *wire.Discard) {
 func (t *term) considerDiscard(from api.NodeID, question *wire.Discard) {
 	r, f := t.r, t.follower(question.From)
 	first, _ := storage{r}.FirstIndex() // It never fails.
-	outdated := question.Applied+1 < first || r.rows() < question.Rows
+	outdated := question.Applied+1 < first || rowsOf(r) < question.Rows
 	if !outdated || !t.goesOnWithout(from) || f.proving || r.disputed() {
 		return
 	}
@@ -87,15 +88,15 @@ func (t *term) considerDiscard(from api.NodeID, question *wire.Discard) {
 	t.Propose(nil, func(any) {
 		// A replica that has lost something meanwhile may have been part of the majority.
 		if f.proving, answer.Committed = false, r.applied.Index; r.rejoin.Hash() == vector {
-			r.sendDiscard(from, answer)
+			sendDiscard(r, from, answer)
 		}
 	})
 }
 
-func (r *replica) discard(answer *wire.Discard) {
-	s, askedAt := r.set, time.Duration(answer.AskedAt)
+func (d *discards) carryOut(r *replica, answer *wire.Discard) {
+	s, askedAt := d.set, time.Duration(answer.AskedAt)
 	r.flush() // The log must hold all that Raft does.
-	fresh := answer.Run == s.Run && askedAt > s.discarding.roomAt && s.Lane.Now()-askedAt < discardAskInterval
+	fresh := answer.Run == s.Run && askedAt > d.roomAt && s.Lane.Now()-askedAt < discardAskInterval
 	if !fresh || r.log.LastIndex() >= answer.Committed {
 		return
 	}
@@ -105,5 +106,5 @@ func (r *replica) discard(answer *wire.Discard) {
 	r = s.byShard[r.shard]
 	r.dropFormerSpace()
 	r.meta.Store()
-	s.discarding.roomAt = s.Lane.Now()
+	d.roomAt = s.Lane.Now()
 }

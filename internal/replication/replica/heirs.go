@@ -21,9 +21,16 @@ const (
 	heirPause   = heirTimeout / 4
 )
 
+// parents holds a lane's replicas that are closed, and kept until their heirs confirm that they have their records.
+type parents struct {
+	set      *Set
+	replicas []*replica
+}
+
 // outliveShard deals with a replica whose shard the saved view has removed. After a restart the replica must
 // first apply its log, which says what records it has. Until then this does nothing, and each tick tries again.
-func (s *Set) outliveShard(r *replica) {
+func (p *parents) outliveShard(r *replica) {
+	s := p.set
 	parent, mayHaveHeirs := r.machine.(shard.Parent)
 	if !mayHaveHeirs {
 		s.remove(r)
@@ -38,27 +45,28 @@ func (s *Set) outliveShard(r *replica) {
 	}
 	r.save()
 	s.takeOut(r)
-	s.awaitingHeirs = append(s.awaitingHeirs, r)
-	s.askHeirs(r, nil)
+	p.replicas = append(p.replicas, r)
+	p.askHeirs(r, nil)
 }
 
-func (s *Set) tickOutlived() {
-	for _, r := range s.awake {
+func (p *parents) tick() {
+	for _, r := range p.set.awake {
 		if r.outlived && !r.closed {
-			s.outliveShard(r)
+			p.outliveShard(r)
 		}
 	}
 }
 
 // askHeirs asks the next heir that has not confirmed. It looks them up each time, since they may be replaced in turn.
-func (s *Set) askHeirs(r *replica, confirmed []api.ShardID) {
-	if !slices.Contains(s.awaitingHeirs, r) {
+func (p *parents) askHeirs(r *replica, confirmed []api.ShardID) {
+	s := p.set
+	if !slices.Contains(p.replicas, r) {
 		return
 	}
 	heirs, question := r.machine.(shard.Parent).Heirs(s.saved)
 	heirs = slices.DeleteFunc(heirs, func(heir api.ShardID) bool { return slices.Contains(confirmed, heir) })
 	if len(heirs) == 0 {
-		s.endWaitForHeirs(r)
+		p.endWait(r)
 		s.erase(r)
 		return
 	}
@@ -73,29 +81,29 @@ func (s *Set) askHeirs(r *replica, confirmed []api.ShardID) {
 		// The answer to a read may overtake other work, and so come while the set is going through its replicas.
 		s.Lane.After(pause, func() {
 			if !lacksWrites {
-				s.askHeirs(r, confirmed)
-			} else if s.endWaitForHeirs(r) {
-				s.putOnShelf(r)
+				p.askHeirs(r, confirmed)
+			} else if p.endWait(r) {
+				s.shelf.addClosed(r)
 			}
 		})
 	})
 }
 
-// endWaitForHeirs reports whether the replica was still waiting.
-func (s *Set) endWaitForHeirs(r *replica) bool {
-	at := slices.Index(s.awaitingHeirs, r)
+// endWait reports whether the replica was still waiting.
+func (p *parents) endWait(r *replica) bool {
+	at := slices.Index(p.replicas, r)
 	if at >= 0 {
-		s.awaitingHeirs = slices.Delete(s.awaitingHeirs, at, at+1)
+		p.replicas = slices.Delete(p.replicas, at, at+1)
 	}
 	return at >= 0
 }
 
-// reopenListedParents takes back those whose shard is listed again, because the catalog has lost its removal.
-func (s *Set) reopenListedParents() {
-	for _, r := range slices.Clone(s.awaitingHeirs) {
-		if s.saved.Shard(r.shard) != nil {
-			s.endWaitForHeirs(r)
-			s.add(r.log, r.meta)
+// reopenListed takes back those whose shard is listed again, because the catalog has lost its removal.
+func (p *parents) reopenListed() {
+	for _, r := range slices.Clone(p.replicas) {
+		if p.set.saved.Shard(r.shard) != nil {
+			p.endWait(r)
+			p.set.add(r.log, r.meta)
 		}
 	}
 }

@@ -291,7 +291,7 @@ func (r *replica) idle(now time.Duration) bool {
 	switch {
 	case r.raft.Fast() || r.raft.HasReady() || r.applied.Index != r.log.LastIndex() || len(r.syncing) > 0 || r.open() > 0:
 		return false
-	case r.shard == api.CatalogShard || !r.level || !r.recoveryIdle() || !r.incoming.Idle() || !r.hasher.Idle():
+	case r.shard == api.CatalogShard || !r.level || !r.recoveryIdle() || !r.incoming.Idle() || !r.checksums.hasher.Idle():
 		return false
 	case r.term != nil:
 		return r.term.idle(now)

@@ -26,7 +26,7 @@ func TestOnlyAReplicaThatWasGivenUpIsShelvedWhenItLeaves(t *testing.T) {
 func TestDamagedFilesAreKeptForAReplicaThatIsNeverMended(t *testing.T) {
 	for name, end := range map[string]func(r *replica){
 		"leaves its shard": func(r *replica) { r.set.partWith(r) },
-		"is shelved":       func(r *replica) { r.set.shelve(r) },
+		"is shelved":       func(r *replica) { r.set.shelf.add(r) },
 		"is found stale":   func(r *replica) { actions{logFacts{r}}.Empty() },
 	} {
 		for _, damaged := range []bool{false, true} {
@@ -66,8 +66,8 @@ func TestAFollowerDiscardsOnlyIfTheProofWasCommittedWithoutIt(t *testing.T) {
 		r.logs(2, nil)
 		r.log.SetHardState(2, 0, 2)
 		r.startRaft()
-		r.set.discarding.roomAt = -time.Minute
-		if r.discard(&wire.Discard{Run: r.set.Run, Committed: committed}); r.closed != discards {
+		r.set.discards.roomAt = -time.Minute
+		if r.set.discards.carryOut(r.replica, &wire.Discard{Run: r.set.Run, Committed: committed}); r.closed != discards {
 			t.Errorf("its log ends at 2, and for a proof at %d it discards its state: %t", committed, r.closed)
 		}
 	}
@@ -90,13 +90,13 @@ func TestAShelvedReplicaIsKeptWhenItsIDIsListedAgain(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)
 	r.logs(2, nil)
 	s, space := r.set, r.meta.Space
-	s.shelve(r.replica)
+	s.shelf.add(r.replica)
 	plan := s.View().Shard(rigShard)
 	s.create(plan, plan.Members[0], 1)
-	if len(s.shelved) != 1 || s.Counters.Shelved.Load() != 1 || s.byShard[rigShard] == nil {
-		t.Fatalf("%d replicas are shelved, and %d are open", len(s.shelved), len(s.replicas))
+	if len(s.shelf.replicas) != 1 || s.Counters.Shelved.Load() != 1 || s.byShard[rigShard] == nil {
+		t.Fatalf("%d replicas are shelved, and %d are open", len(s.shelf.replicas), len(s.replicas))
 	}
-	kept, meta := s.shelved[0].log, &wire.ReplicaMeta{}
+	kept, meta := s.shelf.replicas[0].log, &wire.ReplicaMeta{}
 	if wire.MustDecode(meta, kept.Meta()); kept.ID() == uint64(r.id) || kept.LastIndex() != 2 || meta.Space != space {
 		t.Errorf("the shelved log has the id %d, ends at %d, and names the space %d", kept.ID(), kept.LastIndex(), meta.Space)
 	}

@@ -10,19 +10,20 @@ import (
 // A recovering voter may have to fetch the state of a replica that has no vote (package mend).
 // That is a snapshot without a leader, so Raft has no part in it. This file sends and installs it.
 
-func (r *replica) lendState(to api.ReplicaID) {
+// lending is the snapshot.Leader of a replica that does not lead. It keeps no entries for the receiver, and tells Raft
+// nothing.
+type lending struct{ r *replica }
+
+func (l lending) begin(to api.ReplicaID) {
+	r := l.r
 	if r.lender == nil {
-		r.lender = snapshot.NewSender(&r.set.snapshots, lending{r}, false)
+		r.lender = snapshot.NewSender(&r.set.snapshots, l, false)
 	}
 	if !r.lender.Sending(to) && !r.set.snapshots.BusyFor(r.nodeOf(to)) {
 		r.commitToEngine()
 		r.lender.Begin(to, r.nodeOf(to), r.space.Snapshot(), r.applied.Index, r.applied.Term)
 	}
 }
-
-// lending is the snapshot.Leader of a replica that does not lead. It keeps no entries for the receiver, and tells Raft
-// nothing.
-type lending struct{ r *replica }
 
 func (l lending) SendChunk(chunk *wire.SnapshotChunk) {
 	chunk.From = l.r.id
@@ -37,19 +38,20 @@ func (lending) Match(api.ReplicaID) uint64        { return 0 }
 func (lending) CaughtUp(api.ReplicaID) bool       { return true }
 func (lending) FirstIndex() uint64                { return 1 }
 
-// receiveLentChunk takes a chunk that names no term.
-func (r *replica) receiveLentChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
+// fromLender takes a chunk that names no term.
+func (in incoming) fromLender(from api.NodeID, chunk *wire.SnapshotChunk) {
+	r := in.r
 	wanted := func() bool {
 		return r.rejoin.Phase() == rejoin.Recovering && r.rejoin.Lender() == chunk.From
 	}
 	if chunk.To != r.id || !wanted() {
 		return
 	}
-	r.takeChunk(from, chunk, func(applied *wire.Applied) {
+	in.takeChunk(from, chunk, func(applied *wire.Applied) {
 		if r.flush(); !wanted() || !r.mender.LacksState(applied) {
 			return
 		}
-		r.install(r.describe(applied))
+		in.install(r.describe(applied))
 		term, vote, _ := r.log.HardState()
 		if term < uint64(applied.Term) {
 			term, vote = uint64(applied.Term), 0

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
-	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -18,7 +17,7 @@ import (
 // Follow makes the set agree with a view that has been saved.
 func (s *Set) Follow(saved *topology.View) {
 	s.saved = saved
-	s.reopenListedParents()
+	s.parents.reopenListed()
 	for _, r := range slices.Clone(s.replicas) {
 		plan := saved.Shard(r.shard)
 		r.rejoin.SetUnlisted(false)
@@ -26,9 +25,9 @@ func (s *Set) Follow(saved *topology.View) {
 		case membership.Find(plan.GetMembers(), r.id) != nil:
 		case saved.Version <= r.meta.BornVersion: // Damage has taken the newer view that created it.
 		case r.applied.Group.Index > 0 && saved.History().Skipped(r.meta.BornVersion):
-			s.shelve(r)
+			s.shelf.add(r)
 		case plan == nil:
-			s.outliveShard(r)
+			s.parents.outliveShard(r)
 		case r.rejoin.Dispensable():
 			s.partWith(r)
 		default:
@@ -62,97 +61,17 @@ func (s *Set) partWith(r *replica) {
 		s.KeepDamagedFiles()
 	}
 	if r.meta.Kind == api.Shard_BASE && (r.rejoin.Phase() == rejoin.GivenUp && !r.rejoin.Empty() || r.meta.FormerSpace != 0) {
-		s.shelve(r)
+		s.shelf.add(r)
 	} else {
 		s.remove(r)
 	}
-}
-
-// shelve keeps a replica that only a lost branch of the catalog made, or that was given up. It may be the only copy of
-// some writes, and must take no part in its shard.
-func (s *Set) shelve(r *replica) {
-	r.finishReplay()
-	r.save()
-	s.takeOut(r)
-	s.putOnShelf(r)
-}
-
-// putOnShelf shelves a replica that is closed.
-func (s *Set) putOnShelf(r *replica) {
-	r.logger.Error("this replica may have writes that its shard has gone on without, so it is closed, and kept on disk")
-	r.meta.Shelved = true
-	r.meta.Store()
-	s.noteShelved(r, r.meta.Damaged())
-}
-
-func (s *Set) noteShelved(r *replica, damaged bool) {
-	if damaged {
-		s.KeepDamagedFiles()
-	}
-	s.shelved = append(s.shelved, r)
-	s.Counters.Shelved.Add(1)
-	s.releaseOnceSynced(r)
-}
-
-// releaseOnceSynced frees the memory of a shelved replica's entries. It has no ticks that would.
-func (s *Set) releaseOnceSynced(r *replica) {
-	if r.log.CachedBeyond(0) != 0 {
-		s.AfterSync(func() { r.log.Release(r.log.LastIndex()) })
-	}
-}
-
-// FirstCopyID is beyond the ids that the catalog gives out. A shelved copy has one from here on, since its replica goes
-// on under its own.
-const FirstCopyID = 1 << 62
-
-// shelveCopy gives the state of a closed replica, and the entries that it has yet to apply, to a log of their own.
-func (s *Set) shelveCopy(r *replica) {
-	log := s.shelveSpace(r, r.meta.Space, r.applied)
-	for log.LastIndex() < r.log.LastIndex() {
-		entries, err := r.log.Entries(log.LastIndex()+1, r.log.LastIndex()+1, 1<<20)
-		if err != nil {
-			s.Fatal(err)
-		}
-		log.Append(entries)
-	}
-	term, _, commit := r.log.HardState()
-	log.SetHardState(term, 0, max(commit, r.applied.Index))
-}
-
-// shelveSpace gives one of a replica's states an empty log of its own.
-func (s *Set) shelveSpace(r *replica, space uint64, applied *wire.Applied) *raftlog.Log {
-	s.Engine.Flush() // The copy's log begins where the state ends.
-	log := s.Logs.Create(FirstCopyID | s.Lane.Rand().Uint64()>>2)
-	log.Reset(applied.Index, uint64(applied.Term))
-	log.SetHardState(uint64(applied.Term), 0, applied.Index)
-	rejoin.OpenRecord(log, &wire.ReplicaMeta{
-		Shard: r.shard, Kind: r.meta.Kind, Space: space, BornVersion: r.meta.BornVersion, Shelved: true,
-	}).Store()
-	s.noteShelved(&replica{log: log, applied: applied}, r.meta.Damaged())
-	return log
-}
-
-// vacate moves a shelved replica to an id of its own. A history in which it was never dropped may list it again, and
-// its new log would take the old one's place.
-func (s *Set) vacate(id api.ReplicaID) {
-	at := slices.IndexFunc(s.shelved, func(r *replica) bool { return r.id == id })
-	if at < 0 {
-		return
-	}
-	r := s.shelved[at]
-	s.shelved = slices.Delete(s.shelved, at, at+1)
-	s.Counters.Shelved.Add(^uint32(0))
-	s.shelveCopy(r)
-	r.shelveFormerSpace()
-	r.dropFormerSpace()
-	r.log.Remove()
 }
 
 // fill creates the replicas that the saved view lists, and that the node's view has not dropped since.
 func (s *Set) fill() {
 	for _, sh := range s.saved.Shards() {
 		for _, m := range sh.Members {
-			if m.Node == s.Self && s.Owns(sh.Id) && s.byShard[sh.Id] == nil && !s.isCrashing(m.Replica) &&
+			if m.Node == s.Self && s.Owns(sh.Id) && s.byShard[sh.Id] == nil && !s.crashing.has(m.Replica) &&
 				membership.Find(s.View().Shard(sh.Id).GetMembers(), m.Replica) != nil {
 				s.create(sh, m, s.saved.Version)
 			}
@@ -162,7 +81,7 @@ func (s *Set) fill() {
 }
 
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
-	s.vacate(m.Replica)
+	s.shelf.vacate(m.Replica)
 	log := s.Logs.Create(uint64(m.Replica))
 	meta := rejoin.OpenRecord(log, &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version})
 	if membership.Find(sh.Founders, m.Replica) != nil {

@@ -38,19 +38,19 @@ func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID
 		}
 		s := setOf(meta.Shard)
 		s.load(log, meta, found)
-		s.shelve(s.byShard[meta.Shard])
+		s.shelf.add(s.byShard[meta.Shard])
 	}
 	for _, i := range open {
 		s := setOf(metas[i].Shard)
 		s.load(logs[i], metas[i], found)
-		s.closeCrashing(metas[i].Shard)
+		s.crashing.close(metas[i].Shard)
 		torn = s.shelveIfTorn(metas[i].Shard, view) || torn
 	}
 	for _, sh := range view.Shards() {
 		for _, m := range sh.Members {
-			if s := setOf(sh.Id); m.Node == site.Self && s.byShard[sh.Id] == nil && !s.isCrashing(m.Replica) {
+			if s := setOf(sh.Id); m.Node == site.Self && s.byShard[sh.Id] == nil && !s.crashing.has(m.Replica) {
 				s.loadFromState(sh, m, view.Version, found)
-				s.closeCrashing(sh.Id)
+				s.crashing.close(sh.Id)
 			}
 		}
 	}

@@ -12,21 +12,25 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// listPending tells another shard what is in the log of a replica that may be unable to go on without a node that is down.
+// pending reads what a replica has logged and not applied.
+type pending struct{ r *replica }
+
+// list tells another shard what is in the log of a replica that may be unable to go on without a node that is down.
 // The asker counts on every acknowledged entry being in some pending-value report, so a copied or damaged disk gives none.
-func (r *replica) listPending(req *shard.Request) {
+func (p pending) list(req *shard.Request) {
+	r := p.r
 	defer req.Reply(&wire.Reply{})
 	machine, can := r.machine.(shard.PendingLister)
 	if !can || r.meta.Damaged() || r.set.Start.Copy {
 		return
 	}
-	dark := r.darkNodes()
+	dark := p.darkNodes()
 	if len(dark) == 0 && len(req.GetListPending().Children) == 0 {
 		return
 	}
-	unlogged, known := r.valuesOfAttempts(req)
+	unlogged, known := p.valuesOfAttempts(req)
 	pendingValues := machine.ListPending(req.From.Shard, req.GetListPending(), func(yield func([]byte) bool) {
-		known = r.visitUnapplied(yield) && known
+		known = p.visitUnapplied(yield) && known
 	})
 	// A joiner that is still empty does not know the index, but it has helped to commit nothing either.
 	if pendingValues == nil && r.rejoin.Empty() {
@@ -43,7 +47,8 @@ func (r *replica) listPending(req *shard.Request) {
 
 // valuesOfAttempts asks this replica's leader, if any, for the values that it has claimed and may yet log. A leader
 // stays in office although it has no majority.
-func (r *replica) valuesOfAttempts(req *shard.Request) (values [][]byte, known bool) {
+func (p pending) valuesOfAttempts(req *shard.Request) (values [][]byte, known bool) {
+	r := p.r
 	if r.term == nil || r.term.leader == nil {
 		return nil, true
 	}
@@ -54,7 +59,8 @@ func (r *replica) valuesOfAttempts(req *shard.Request) (values [][]byte, known b
 }
 
 // darkNodes returns the nodes that are down, and that the shard may be waiting for.
-func (r *replica) darkNodes() (nodes []api.NodeID) {
+func (p pending) darkNodes() (nodes []api.NodeID) {
+	r := p.r
 	if !r.normal() {
 		nodes = r.rejoin.ReportWaiting().GetWaitingFor()
 	}
@@ -68,7 +74,8 @@ func (r *replica) darkNodes() (nodes []api.NodeID) {
 
 // visitUnapplied shows visit the machine's commands that are logged and not applied, until it returns false. Only a few
 // megabytes of them are in memory at once. It fails if the log cannot be read.
-func (r *replica) visitUnapplied(visit func(command []byte) bool) (ok bool) {
+func (p pending) visitUnapplied(visit func(command []byte) bool) (ok bool) {
+	r := p.r
 	for next, last := r.applied.Index+1, r.log.LastIndex(); next <= last; {
 		entries, err := storage{r}.Entries(next, last+1, maxUndecidedBytes)
 		if err != nil || len(entries) == 0 {

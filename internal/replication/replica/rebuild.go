@@ -43,7 +43,7 @@ func (r *replica) empty(keep bool) {
 	r.close()
 	switch {
 	case keep:
-		s.shelveCopy(r)
+		s.shelf.addCopy(r)
 	case meta.FormerSpace == 0:
 		meta.FormerSpace = meta.Space
 	default:
@@ -85,23 +85,6 @@ func (r *replica) abdicate() {
 	}
 	if next := r.term.membership().Successor(); next != nil {
 		r.sendRaft(campaignNow(r.id, next.Replica, r.term.number))
-	}
-}
-
-// shelveFormerSpace keeps the records that were given up, since after a give-up the snapshot may lack some. The caller
-// stores the meta.
-func (r *replica) shelveFormerSpace() {
-	if r.meta.FormerSpace == 0 || r.meta.Kind != api.Shard_BASE {
-		return
-	}
-	space := r.set.Engine.Space(r.meta.FormerSpace)
-	defer space.Close()
-	if stored := space.Get(appliedKey); stored != nil {
-		applied := &wire.Applied{}
-		wire.MustDecode(applied, stored)
-		r.logger.Error("the state that this replica gave up may have writes that its shard goes on without, so it is kept on disk")
-		r.set.shelveSpace(r, r.meta.FormerSpace, applied)
-		r.meta.FormerSpace = 0
 	}
 }
 

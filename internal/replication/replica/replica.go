@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/fastpath"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
-	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -51,15 +50,15 @@ type replica struct {
 	rest
 	election
 	requests
-	reader   shard.Reader
-	incoming *snapshot.Receiver
-	hasher   *consistency.Hasher
-	inquiry  inquiry
+	reader    shard.Reader
+	incoming  incoming
+	checksums checksums
+	inquiry   inquiry
 }
 
 func open(s *Set, log *raftlog.Log, meta *rejoin.Record) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: api.ReplicaID(log.ID()), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
-	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots, r.notePartialSpace), consistency.NewHasher(&s.checks)
+	r.incoming, r.checksums, r.inquiry.r = newIncoming(r), checksums{r, consistency.NewHasher(&s.checks)}, r
 	r.openedAt = s.Lane.Now()
 	r.load()
 	r.align()
@@ -112,7 +111,7 @@ func (r *replica) startRaft() {
 	if err != nil {
 		r.set.Fatal(err)
 	}
-	if r.raft = node; r.keepsCrashing() {
+	if r.raft = node; r.set.crashing.repeats(r) {
 		return // The next steps apply what is committed.
 	}
 	r.keepOldPromise(r.set.Lane.Now())
@@ -131,7 +130,7 @@ func (r *replica) close() {
 	if r.lender != nil {
 		r.lender.Close()
 	}
-	r.hasher.End()
+	r.checksums.hasher.End()
 	r.space.Close()
 }
 
@@ -178,16 +177,16 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 		}
 	case *wire.Envelope_SnapshotChunk:
 		if body.SnapshotChunk.Term == 0 {
-			r.receiveLentChunk(from, body.SnapshotChunk)
+			r.incoming.fromLender(from, body.SnapshotChunk)
 		} else if r.heeds(from, e.VectorHash, body.SnapshotChunk.From, body.SnapshotChunk.To) {
-			r.receiveChunk(from, body.SnapshotChunk)
+			r.incoming.fromLeader(from, body.SnapshotChunk)
 		}
 	case *wire.Envelope_Discard:
 		if r.heeds(from, e.VectorHash, body.Discard.From, body.Discard.To) {
-			r.receiveDiscard(from, body.Discard)
+			r.set.discards.receive(r, from, body.Discard)
 		}
 	case *wire.Envelope_Checksum:
-		r.receiveChecksum(from, body.Checksum)
+		r.checksums.receive(from, body.Checksum)
 	case *wire.Envelope_SnapshotAck:
 		if r.term != nil {
 			r.term.snapshots.Acked(body.SnapshotAck)
@@ -210,7 +209,7 @@ func (r *replica) tick() {
 	r.tickParts(now)
 	r.expireRequests(now)
 	r.incoming.Tick(now)
-	r.hasher.Tick(now)
+	r.checksums.hasher.Tick(now)
 	r.tickRecovery(now)
 	r.log.StoreCommit()
 	if r.term != nil {

@@ -110,8 +110,8 @@ func (r *replica) serve(req *shard.Request) {
 	}
 	switch {
 	case req.GetListPending() != nil:
-		r.listPending(req)
-	case r.leadsAloneAfterAbsence():
+		pending{r}.list(req)
+	case r.inquiry.leadsAlone():
 		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the replicas of shard %d differ, and none is known to be right: see `ledgerline status`", r.shard))

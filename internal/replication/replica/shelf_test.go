@@ -10,7 +10,7 @@ import (
 func TestAShelvedReplicaKeepsOnlyTheEntriesThatItCouldNotApply(t *testing.T) {
 	const committed, last = 40, 42
 	for name, shelve := range map[string]func(*replica){
-		"itself": func(r *replica) { r.set.shelve(r) },
+		"itself": func(r *replica) { r.set.shelf.add(r) },
 		"a copy": func(r *replica) { r.empty(true) },
 	} {
 		r := foundedBy(t, 1, 2, 3)
@@ -23,7 +23,7 @@ func TestAShelvedReplicaKeepsOnlyTheEntriesThatItCouldNotApply(t *testing.T) {
 		shelve(r.replica)
 		s.Logs.Submit(nil)
 		s.Save()(1 << 20)
-		log, applied := s.shelved[0].log, AppliedIn(s.Engine, space)
+		log, applied := s.shelf.replicas[0].log, AppliedIn(s.Engine, space)
 		if applied != committed || log.FirstIndex() != committed+1 || log.LastIndex() != last {
 			t.Errorf("%s: the state is at %d, and the log goes from %d to %d", name, applied, log.FirstIndex(), log.LastIndex())
 		}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/snapshot"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -87,9 +88,20 @@ func (t *term) SnapshotTooSlow(follower api.ReplicaID) {
 	t.r.logger.Warn("a replica is being copied more slowly than its shard is written; starting again", "node", t.r.nodeOf(follower))
 }
 
-func (r *replica) receiveChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
+// incoming is the snapshot that a replica receives.
+type incoming struct {
+	*snapshot.Receiver
+	r *replica
+}
+
+func newIncoming(r *replica) incoming {
+	return incoming{snapshot.NewReceiver(&r.set.snapshots, incoming{r: r}.notePartialSpace), r}
+}
+
+func (in incoming) fromLeader(from api.NodeID, chunk *wire.SnapshotChunk) {
+	r := in.r
 	// Raft decides whether the snapshot is still of use. If so, the second flush installs it.
-	r.takeChunk(from, chunk, func(applied *wire.Applied) {
+	in.takeChunk(from, chunk, func(applied *wire.Applied) {
 		r.sender, r.senderNode = chunk.From, from
 		r.flush()
 		r.step(snapshotArrived(chunk.From, chunk.Term, r.describe(applied)))
@@ -98,11 +110,11 @@ func (r *replica) receiveChunk(from api.NodeID, chunk *wire.SnapshotChunk) {
 }
 
 // takeChunk calls whole once the last one is written.
-func (r *replica) takeChunk(from api.NodeID, chunk *wire.SnapshotChunk, whole func(*wire.Applied)) {
+func (in incoming) takeChunk(from api.NodeID, chunk *wire.SnapshotChunk, whole func(*wire.Applied)) {
 	ack := func(ack *wire.SnapshotAck) {
-		r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
+		in.r.send(from, &wire.Envelope{Body: &wire.Envelope_SnapshotAck{SnapshotAck: ack}})
 	}
-	r.incoming.Receive(chunk, ack, func(position []byte) {
+	in.Receive(chunk, ack, func(position []byte) {
 		applied := &wire.Applied{}
 		wire.MustDecode(applied, position)
 		whole(applied)
@@ -110,21 +122,22 @@ func (r *replica) takeChunk(from api.NodeID, chunk *wire.SnapshotChunk, whole fu
 }
 
 // notePartialSpace lets the next run go on with a snapshot. Nothing waits for its sync: without it that run starts again.
-func (r *replica) notePartialSpace(space uint64) {
-	r.meta.PartialSpace = space
-	r.meta.Store()
+func (in incoming) notePartialSpace(space uint64) {
+	in.r.meta.PartialSpace = space
+	in.r.meta.Store()
 }
 
 // install switches to the space that was received. Raft's answer waits for the log's sync.
-func (r *replica) install(snapshot *raftpb.Snapshot) {
-	space := r.incoming.Take()
+func (in incoming) install(arrived *raftpb.Snapshot) {
+	r := in.r
+	space := in.Take()
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
 	r.dropFormerSpace()
 	r.meta.DropAdoptedHistory()
 	r.meta.Space, r.meta.PartialSpace, r.meta.Founders = space, 0, nil
 	r.meta.Store()
-	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())
+	r.log.Reset(arrived.Metadata.GetIndex(), arrived.Metadata.GetTerm())
 	r.unsaved = false
 	r.dismissAll() // Their reader goes with the old state.
 	r.load()

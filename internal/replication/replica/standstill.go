@@ -29,7 +29,7 @@ func (t *term) tickStandstill(now time.Duration) {
 	machine, can := r.machine.(shard.Standstill)
 	if can && now >= max(t.beganAt, t.standstillTriedAt)+standstillAfter && t.standstill == nil && r.applied.Index >= r.raft.BasicStatus().GetCommit() {
 		t.standstillTriedAt = now
-		if undecided, ok := r.undecided(); ok {
+		if undecided, ok := t.undecided(); ok {
 			t.standstill = machine.ReadBeside(t, undecided)
 		}
 	}
@@ -39,13 +39,14 @@ func (t *term) tickStandstill(now time.Duration) {
 }
 
 // undecided returns the commands that are logged and not applied. It fails if any entry there is not the machine's, since that may change who leads, or who is trusted.
-func (r *replica) undecided() (commands [][]byte, ok bool) {
+func (t *term) undecided() (commands [][]byte, ok bool) {
+	r := t.r
 	if r.log.LastIndex() <= r.applied.Index {
 		return nil, false
 	}
 	entries, err := storage{r}.Entries(r.applied.Index+1, r.log.LastIndex()+1, maxUndecidedBytes)
 	// The term's own first entry shows that the log holds all that Raft does.
-	if err != nil || entries[len(entries)-1].GetTerm() != uint64(r.term.number) {
+	if err != nil || entries[len(entries)-1].GetTerm() != uint64(t.number) {
 		return nil, false
 	}
 	for _, e := range entries {

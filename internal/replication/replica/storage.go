@@ -17,7 +17,7 @@ import (
 // store writes to the log, and holds back the messages that depend on it.
 func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	if m.Snapshot != nil {
-		r.install(m.Snapshot)
+		r.incoming.install(m.Snapshot)
 	}
 	if m.Term != nil {
 		before, _, _ := r.log.HardState()

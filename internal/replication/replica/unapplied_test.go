@@ -25,7 +25,7 @@ func TestAPendingValueReportReadsMoreUnappliedCommandsThanItHoldsAtOnce(t *testi
 		r.log.Append([]*raftpb.Entry{{Term: &term, Index: &index, Data: data}})
 		logged = append(logged, i)
 	}
-	ok := r.visitUnapplied(func(command []byte) bool {
+	ok := pending{r}.visitUnapplied(func(command []byte) bool {
 		visited = append(visited, command[0])
 		return true
 	})

@@ -17,3 +17,8 @@ The log would have to say more: each frame could name the replicas that the fram
 **Test.** `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves` is the expected failure. It also demands that the same damage
 mends itself after a quiet spell. Of six crashes 200 ms apart, four stopped the shard. The two that did not were a second apart,
 which fits the cause.
+
+**A third reading,** still without a trial. Naming the replicas of the frame before clears only the idle ones. A busy replica that the lost frame touched stays in doubt
+until a summary follows, since the frame may have had its vote, its meta or its last entry. And one bad sector takes several small frames. So each frame would need a short summary
+(term, vote, last entry, a checksum of the meta) of every log that the last few kilobytes have touched, in a new kind of record. That is a cost on every write, for two rare faults at once.
+Summaries of only the touched logs, every few milliseconds, would narrow the second but not close it.

@@ -25,6 +25,7 @@ func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
 	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
+	r.inquiry.r = r
 	ask := func() (refusal *api.Error) {
 		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
 		return refusal
@@ -49,6 +50,7 @@ func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) 
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
 	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
+	r.inquiry.r = r
 	hungUp := false
 	fill := func(account uint64) (taken int) {
 		for ; ; taken++ {
@@ -77,6 +79,7 @@ func TestAFollowerThatIsCutOffTakesNoReadAlthoughItHearsItsLeader(t *testing.T) 
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
 	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return true }, Lane: l}), reader: holder{}}
+	r.inquiry.r = r
 	r.leader, r.sender, r.senderNode = 2, 2, 7
 	var refusal *api.Error
 	r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))

@@ -16,4 +16,5 @@ Absences and rollbacks show only while a node runs, and keep their packages.
 **The replica's other jobs.** The catalog's inquiry, checksums, incoming snapshots, pending values, discards, crashing replicas, the shelf and the parents that
 wait for heirs have types of their own. That took `replica` from 143 methods to 116. Elections, requests and applying are most of the rest.
 
-Six planted bugs had to be moved with the code. No model changed.
+Seven planted bugs had to be moved with the code, and no model changed. Eighteen schedules gave the same counts before and after.
+`restored-witness-remembers` is not caught by its test, and was not before the move either. We have not traced which other rule now stops it.

@@ -120,7 +120,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_INDEX:
 		w.Machine = index.Open(id, space, state, index.Options{
 			HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked,
-			SpanSources: p.spanSources, ManyPairs: p.manyPairs,
+			SpanSources: p.spanSources, ManyPairs: p.manyPairs, HeadRows: p.headRows,
 		})
 	}
 	return w

@@ -29,19 +29,20 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 		s.stir()
 		in.marks.Place(source, mark)
 	}
-	in.Acknowledge(req)
+	in.Acknowledge(req, mark.Key)
 }
 
 // Acknowledge answers a mark that has been placed, or whose source has been replaced by its children, so that all its changes are visible.
-func (in *Ingester) Acknowledge(req *shard.Request) {
+func (in *Ingester) Acknowledge(req *shard.Request, key []byte) {
 	in.term.Barrier(req, func() {
 		failpoint.Hit("intent-placed")
+		floor := in.floorFor(req.From.Shard, key)
 		if push := req.GetFeed(); push != nil {
-			in.term.Tell(req.From, in.acknowledgement.of(push))
+			in.term.Tell(req.From, in.acknowledgement.of(push, floor))
 			req.Reply(nil)
 			return
 		}
-		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
+		req.Reply(&wire.Reply{Floor: floor, Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
 	})
 }
 
@@ -52,9 +53,9 @@ type acknowledgement struct {
 	change  wire.Position
 }
 
-func (a *acknowledgement) of(push *wire.Feed) *wire.Request {
+func (a *acknowledgement) of(push *wire.Feed, floor *wire.EntryFloor) *wire.Request {
 	a.change.Lsn, a.change.Timeline = push.Through, push.Leader
-	a.request.Op, a.op.Invalidated = &a.op, &a.change
+	a.request.Op, a.request.Floor, a.op.Invalidated = &a.op, floor, &a.change
 	return &a.request
 }
 

@@ -61,7 +61,8 @@ func (in *Ingester) HasEntry(h state.Holder) bool {
 // A trusted entry is known to match its record now. The entries may lack their versions.
 func (in *Ingester) Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool) {
 	leases := in.leasesNow()
-	in.cache.Scan(p, lo, hi, func(e state.Entry) bool { return visit(e, in.trusts(e, leases)) })
+	floors := in.floors.within(make([]*wire.EntryFloor, 0, maxFloors), lo, hi)
+	in.cache.Scan(p, lo, hi, func(e state.Entry) bool { return visit(e, in.trusts(e, leases) && !in.mayLeaveUnwarned(e, floors)) })
 }
 
 // Width returns over how many buckets a value is spread, as far as the visible changes go.

@@ -52,7 +52,8 @@ EDITS = [
     (
         "network/transport/sockets.go",
         "func (s *Sockets) Flush() time.Duration {",
-        '@ probe.Lanes[s.lane].Add("loop", "cycles", 1); probe.Lanes[s.lane].Add("loop", "reads", int(s.Reads.Swap(0)));',
+        '@ probe.Lanes[s.lane].Add("loop", "cycles", 1);'
+        'probe.Lanes[s.lane].Add("loop", "reads", int(s.Reads.Swap(0)));',
     ),
     (
         "network/transport/sockets.go",

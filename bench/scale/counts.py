@@ -54,7 +54,9 @@ def report(results: Path) -> None:
     errors = sum(op["errors"] for op in ops.values())
     idle = sum(n < served.total() / len(served) / 20 for n in served.values())
     print(f"{results}: {run['nodes']} nodes of {run['lanes']} lanes, {rate:.0f} a second")
-    print(f"  wrong {bench['wrong_answers']}, errors {errors}, visible in {bench['max_visible_ms']} ms; p50/p99 {waits}")
+    print(
+        f"  wrong {bench['wrong_answers']}, errors {errors}, visible in {bench['max_visible_ms']} ms; p50/p99 {waits}"
+    )
     print(
         f"  each operation: {packets / rate:.2f} packets ({clients['packets'] / rate:.2f} from clients),"
         f" {all_lanes['out'].total() / rate:.2f} messages between nodes, {nodes['syncs'] / rate:.2f} syncs,"

@@ -144,6 +144,9 @@ func (q *query) locate(view *topology.View) (target, error) {
 		return target{shard: schema.BucketShard(index.Ranges, value, 0)}, err
 	}
 	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
+	if bucket > 0 && view.Size() > len(index.Ranges) {
+		found.pick = followerOf(view.Shard(found.shard)) // In so large a cluster, many of the nodes that follow lead nothing.
+	}
 	if index.Definition.Unique && index.Definition.CheckOnRead && view.Size() > len(index.Ranges) {
 		// Most nodes lead none of this index, and a follower reads the record just as a leader would. So they take their share. By
 		// the value, so that each caches a third; the hash's high bits chose the shard.

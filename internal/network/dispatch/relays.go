@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -52,4 +53,10 @@ func (r *relays) note(id uint64, n uint32) {
 	if n != r.of(id) {
 		r[uint8(id)].Store(id&^maxRelays | uint64(n))
 	}
+}
+
+// followerOf returns the pick for the replica after a shard's preferred leader. All clients agree on it, so that it has many queries to merge.
+func followerOf(s *api.Shard) uint16 {
+	leader := slices.IndexFunc(s.GetMembers(), func(m *api.Member) bool { return m.Node == s.PreferredLeader })
+	return uint16(leader + 1)
 }

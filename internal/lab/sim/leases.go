@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -24,6 +25,9 @@ type leases struct {
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
+	// retractedAt has, for each id that a leader took in the place of another, when it first used that.
+	retractedAt map[api.LeaderID]time.Duration
+	floors      []givenFloor
 	// joined has, by epoch, the last leader that has joined it and got a lease.
 	joined map[uint64]joining
 	// standing has, by record, the attempts whose changes here have left their marks standing.
@@ -46,7 +50,32 @@ type joining struct {
 	at api.LSN
 }
 
+// givenFloor names its leader by term, or else by id.
+type givenFloor struct {
+	*wire.EntryFloor
+	source api.ShardID
+	term   api.Term
+	leader api.LeaderID
+	at     time.Duration
+}
+
+func (l *leases) noteLeader(id api.LeaderID, term api.Term, now time.Duration) {
+	if l.terms[id] == 0 && slices.Contains(slices.Collect(maps.Values(l.terms)), term) {
+		l.retractedAt[id] = now
+	}
+	l.terms[id] = term
+}
+
+// isBelowFloor reports whether a lease left a removed entry out. One for an id that was taken after the floor does not.
+func (l *leases) isBelowFloor(r removal, g grant) bool {
+	return slices.ContainsFunc(l.floors, func(f givenFloor) bool {
+		stands := f.leader == g.leader || f.leader == 0 && l.retractedAt[g.leader] <= f.at || l.retractedAt[g.leader] < l.retractedAt[f.leader]
+		return f.source == r.source && f.at <= r.at && f.Covers(r.entry) && cmp.Or(f.term, l.terms[f.leader]) == g.term && stands
+	})
+}
+
 type grant struct {
+	leader  api.LeaderID
 	source  api.ShardID
 	term    api.Term
 	through api.LSN
@@ -68,6 +97,7 @@ type removal struct {
 	at     time.Duration
 	// inherited has the earlier attempts whose marks would do as well.
 	inherited []*wire.Attempt
+	entry     []byte
 }
 
 func markOf(key []byte, term api.Term, attempt *wire.Attempt) mark {
@@ -86,7 +116,7 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 		if w.truth.terms[fetch.Leader] == 0 && !w.truth.partial {
 			w.process.fail("shard %d got a lease for a leader whose term is not known, so it cannot be checked", w.id)
 		}
-		w.truth.granted = append(w.truth.granted, grant{source, w.truth.terms[fetch.Leader], feed.Through, sent + wire.SourceLeaseTime})
+		w.truth.granted = append(w.truth.granted, grant{fetch.Leader, source, w.truth.terms[fetch.Leader], feed.Through, sent + wire.SourceLeaseTime})
 		// A shadow that has its leases may take the name at any moment, and then shows all that it has.
 		for _, version := range w.truth.alsoHas[source] {
 			w.process.truths[source].show(version)
@@ -191,7 +221,7 @@ func (w *watched) noteCommit(c *wire.Commit) {
 			inherited := slices.DeleteFunc(slices.Clone(t.standing[string(key)]), ended)
 			remove := func() {
 				own := markOf(key, t.term, c.Attempt)
-				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited})
+				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited, e.Key})
 			}
 			if e.Invalidates {
 				w.truth.hidden[e.Version] = remove
@@ -265,7 +295,7 @@ func (w *watched) noteDefinition(command []byte) {
 		}
 		for _, r := range x.Ranges {
 			if t := w.process.truths[r.Shard]; t != nil {
-				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil})
+				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil, nil})
 			}
 		}
 	}
@@ -290,7 +320,7 @@ func (l *leases) check(id api.ShardID, truths map[api.ShardID]*truth) error {
 			continue
 		}
 		for _, g := range l.granted {
-			if bound := g.source == r.source || slices.Contains(truths[r.source].ancestors, g.source); bound && g.term >= r.term && g.through < r.lsn && r.at < g.until {
+			if bound := g.source == r.source || slices.Contains(truths[r.source].ancestors, g.source); bound && g.term >= r.term && g.through < r.lsn && r.at < g.until && !l.isBelowFloor(r, g) {
 				return fmt.Errorf("at %.6fs: shard %d removed an unmarked entry at LSN %d, under a lease of shard %d in term %d", r.at.Seconds(), r.source, r.lsn, id, g.term)
 			}
 		}

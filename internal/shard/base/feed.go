@@ -34,6 +34,7 @@ type feed struct {
 	logEnd       uint64  // the bytes ever logged, as of that time
 	sent         api.LSN // the subscriber has been sent all up to this LSN, and all since that concerns it is gathered
 	lastChange   api.LSN // the last one that has a mutation for it
+	knownFrom    api.LSN // lastChange is known only of the changes after this
 	promptUntil  time.Duration
 	invalidating api.LSN // the last change whose push was also its invalidation
 	pushed       int     // bytes, since the last fetch
@@ -132,6 +133,9 @@ func (fd *feeder) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrie
 		moved := f.subscriber != req.From
 		feed := fd.subscribe(b, req.From, fetch, afterBarrier, &wire.Feed{})
 		feed.Resolved = feed.Resolved.CloneVT()
+		if fetch.WantsQuietFor && feed.Through == l.state.Lsn {
+			feed.QuietFor = fd.quietFor(b)
+		}
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: feed}})
 		if r := l.reconciling; r != nil && len(feed.Eras) > 0 {
 			r.asking[f.shard] = false // It is about to log the era, so it is worth asking again without a pause.
@@ -143,6 +147,17 @@ func (fd *feeder) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrie
 			l.throttle.giveTurns()
 		}
 	}
+}
+
+// quietFor returns wire.Feed's field of that name, as of the last change.
+func (fd *feeder) quietFor(b *build) []uint64 {
+	counts := make([]uint64, len(b.Ranges))
+	for i, r := range b.Ranges {
+		if f := fd.feeds[r.Shard]; f != nil {
+			counts[i] = uint64(fd.leader.state.Lsn - max(f.lastChange, f.knownFrom))
+		}
+	}
+	return counts
 }
 
 // answerRefreshes takes an aggregator's fetches, after a barrier. It answers those that only renew a subscription.
@@ -242,7 +257,7 @@ func (fd *feeder) feedOf(b *build, to api.ShardID) *feed {
 	l := fd.leader
 	f := fd.feeds[to]
 	if f == nil {
-		f = &feed{shard: to, build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait, end: &l.lessor.end}}
+		f = &feed{shard: to, build: b.Build, logEnd: l.state.LogEnd, knownFrom: l.state.Lsn, lease: lease{markUntil: l.electedAt + leaseWait, end: &l.lessor.end}}
 		fd.feeds[to] = f
 	}
 	return f

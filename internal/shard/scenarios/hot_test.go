@@ -365,3 +365,26 @@ func TestPagesThatMeetManyMarksShareTheirChecks(t *testing.T) {
 		page.shows("ann", "bob")
 	}
 }
+
+func TestOnlyTheBucketsThatATokensWriteConcernsFetchForIt(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	ids := s.neighbours("ann", 12)
+	orders.list(s.open(ids[0], 0).token()).shows(ids[0])
+	s.Run(time.Second)
+	fetches := map[string]bool{}
+	s.Hold(func(step *shardtest.Step) bool {
+		if sent(fetch)(step) && step.Request.GetFetch().Needed != 0 {
+			fetches[fmt.Sprint(step.From, step.Request.GetFetch().Needed)] = true
+		}
+		return false
+	})
+	toFirst := of(orders.bucket(doc(`"merchant":1`), 0), sent(push))
+	lost := s.Hold(func(step *shardtest.Step) bool { return sent(push)(step) && !toFirst(step) })
+	for i := 1; i < len(ids); i++ {
+		written := s.open(ids[i], i).token()
+		lost.Steal()
+		orders.list(written).shows(ids[:i+1]...)
+	}
+	// Two buckets fetch as a rule. All four do if the write is the first bucket's, which then has it without asking.
+	s.expect(len(fetches) < 3*(len(ids)-1), "%d fetches for %d tokens", len(fetches), len(ids)-1)
+}

@@ -10,6 +10,7 @@ import (
 
 const (
 	// A spread value is cool if all its buckets together take less than this part of a hot rate. It was spread at about the whole.
+	// So is one that is read twice as often as it is changed, if one shard can take those changes.
 	coolUnder = 8
 	// A value with a smaller part of a shard's load is not worth a report.
 	leastShare = 0.25
@@ -48,7 +49,11 @@ func (d *Detector) measureHeat(length time.Duration) (h heat) {
 	}
 	for _, s := range d.state.Spreads() {
 		puts := w.spreadPuts[string(s.Value)]
-		if puts != nil && coolUnder*2*float64(*puts)*float64(s.Width) < float64(d.options.HotRate)*length.Seconds() {
+		if puts == nil {
+			continue
+		}
+		changes, hot := 2*float64(*puts)*float64(s.Width), float64(d.options.HotRate)*length.Seconds()
+		if coolUnder*changes < hot || changes < 2*hot && 2*changes < float64(w.reads.countOf(s.Value)) {
 			h.cool = append(h.cool, s)
 		}
 	}

@@ -51,6 +51,8 @@ type Entries interface {
 	// that is safe. Between them they see to a barrier. If they cannot, they let the request fail.
 	Await(req *shard.Request, positions []token.Position, read func())
 	Confirm(req *shard.Request, reply *wire.Reply)
+	// PositionsFor returns what the shard at some place among the build's must await, so that its entries reflect positions that were awaited here.
+	PositionsFor(place int, awaited []token.Position) []token.Position
 	// AwaitPresent calls done once Scan reflects all that the table has committed by now.
 	AwaitPresent(req *shard.Request, done func())
 	// NoteBasis must be called with whatever is read before its barrier. After that, WasLeased reports whether it was rightly trusted.
@@ -263,7 +265,11 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 		s.servePage(req, q, p)
 		return
 	}
-	window := max(time.Duration(width)*windowPerBucket, time.Duration(s.checks)*windowPerCheck)
+	window := time.Duration(width) * windowPerBucket
+	if req.GetRelay() != nil && len(p.positions) == 0 {
+		window /= relayedDivisor
+	}
+	window = max(window, time.Duration(s.checks)*windowPerCheck)
 	if len(s.unleased.waiting) > 0 {
 		window = maxWindow
 	}

@@ -121,3 +121,5 @@ func (*storedEntries) Hidden(_, _ []byte) []state.Entry { return nil }
 
 func (*storedEntries) UnloggedMoves([]byte) []*wire.Move   { return nil }
 func (*storedEntries) Flush(_ *shard.Request, done func()) { done() }
+
+func (*storedEntries) PositionsFor(_ int, awaited []token.Position) []token.Position { return awaited }

@@ -91,6 +91,8 @@ const (
 	EarlyGrants Feature = Format6
 	// EngineReports has a heartbeat say that the storage engine is behind.
 	EngineReports Feature = Format6
+	// EntryFloors lets entries far below a busy value's head leave without a mark.
+	EntryFloors Feature = Format6
 	// ErasInBackups tells a backup how many eras each shard has had.
 	ErasInBackups Feature = Format6
 	// ExactWalks records the rows that move, so that following a cursor misses none.
@@ -109,6 +111,8 @@ const (
 	MissedPeers Feature = Format6
 	// OnePathSyntax reads a short comparison's field as any other path.
 	OnePathSyntax Feature = Format6
+	// QuietBuckets has a source tell a spread value's first bucket which others a token concerns.
+	QuietBuckets Feature = Format6
 	// RetiringLongGoneNodes drains an empty node for good after an hour away.
 	RetiringLongGoneNodes Feature = Format6
 	// StoredStamps stores how far each peer was heard to have got.

@@ -22,7 +22,7 @@ type othersChanges struct {
 
 // asksForOthers reports whether the fetches for tokens should bring that.
 func (in *Ingester) asksForOthers(now time.Duration) bool {
-	return now < in.gathersUntil && !version.Lacks(in.term.View().Format, version.Format6)
+	return now < in.gathersUntil && version.Has(in.term.View().Format, version.QuietBuckets)
 }
 
 // noteOthersChanges takes the answer to a fetch, before any query that waits for it goes on.

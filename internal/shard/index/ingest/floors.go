@@ -77,7 +77,7 @@ func (in *Ingester) floorFor(from api.ShardID, key []byte) *wire.EntryFloor {
 func (in *Ingester) givesFloors() bool {
 	busy := in.traffic.mutations >= minMutationsForFloors || in.options.HeadRows > 0
 	return busy && !in.floors.retracted && in.queue.tickedAt >= in.floors.resumeAt &&
-		!in.state.Unique() && !in.state.Schema.KeepsTotals() && !version.Lacks(in.term.View().Format, version.Format6)
+		!in.state.Unique() && !in.state.Schema.KeepsTotals() && version.Has(in.term.View().Format, version.EntryFloors)
 }
 
 func (in *Ingester) headRows() int {

@@ -1,0 +1,22 @@
+# Leasing only a busy value's head
+
+**The problem.** Each close warns the index shard, which answers after a barrier. On 24 nodes that was 0.41 packets an operation, and over a third of all rounds. At the top merchant's
+leader it was a third of the messages. But a page reads 50 rows of thousands, and most closes are far below those.
+
+| Option | Verdict |
+|---|---|
+| Tell the floors in every fetch, and rely on them once all older leases have run out | The first trial. It is wrong with [extensions](lease-extensions.md), since a lease no longer runs out by time: a deposed leader's late fetch could bring floors while its successor's lease stands. |
+| **Answer a warning with the floor** | Chosen. The answer has passed a barrier, so a floor is a mark on a range, and all the rules for marks carry over. It needs no timer, and no message of its own. |
+| Ask for no lease while nobody reads | It helps only unread indexes, and each end of a lease changes the catalog. |
+
+**A wrong guess.** We had the floor name its leader, and the source compare that. The model holds without it, so it went.
+
+**Where the floor lies.** Scanning for it twice a second would have cost about what it saves. The top-N cache has the last 128 entries of each value that is read, so the floor is its 120th, at no cost.
+A value that is much written and not read is put into the cache once.
+
+**Taking it back.** The first trial's floors only rose, so a worker that reads a merchant's oldest orders would have checked every row for good. Now a value whose other end is cached gets none,
+and a shard whose deep rows are read retracts them all by taking a new id.
+
+**What it costs.** A page below the head of a busy value checks its rows, until that has happened often enough. Such a row cannot be shown while its source is stalled.
+
+`model/floor.pml` breaks without any one of its six rules. Four planted bugs are caught, one by seed 13 of the simulation and three by scenarios.

@@ -213,6 +213,14 @@ groups:
           summary: "The backup {{ $labels.to }} has no moment of the last 26 hours."
           runbook: The backup is stale
 
+      - alert: LedgerlineStandbyBehind
+        expr: max(ledgerline_standby_lag_seconds) > 30
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind, and a promotion would lose as much."
+          runbook: The standby is behind
+
       - alert: LedgerlineConsumerBehind
         expr: max by (table, consumer) (ledgerline_consumer_lag_seconds) > 300
         for: 15m

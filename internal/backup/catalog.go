@@ -31,7 +31,7 @@ func readPrimary(ctx context.Context, c *client.Client) (*topology.View, error) 
 
 // noteForStandby takes the catalog as it was read after the cut was chosen.
 func (b *Backup) noteForStandby(ctx context.Context, view *topology.View) error {
-	if version.Lacks(view.Format, version.Format6) {
+	if !version.Has(view.Format, version.Standbys) {
 		return nil
 	}
 	m, role := b.manifest, view.Role()

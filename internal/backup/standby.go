@@ -104,7 +104,7 @@ func Follow(ctx context.Context, c *client.Client, s store.Store, options Follow
 	if err := f.mayBegin(view, m); err != nil {
 		return err
 	}
-	if err := version.Require(view.Format, version.Format6, "a standby"); err != nil {
+	if err := version.Require(view.Format, version.Standbys, "a standby"); err != nil {
 		return err
 	}
 	if view.Role().GetDemotion() != nil { // Its own backup would keep the dropped tables on its disks.
@@ -299,12 +299,21 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	if err != nil {
 		return asTakeover(err)
 	}
-	if err := f.advanceAll(ctx, tables, m.ThroughUs); err != nil {
-		return asTakeover(err)
+	stops, err := f.stops(ctx, tables, m.ThroughUs)
+	if err != nil {
+		return err
 	}
-	if moves {
-		if err := f.note(ctx, &api.StandbyStep{CutUs: m.ThroughUs, Tokens: f.tokens.keep(tables)}); err != nil {
-			return err
+	for _, toUs := range stops {
+		if err := f.advanceAll(ctx, tables, toUs, m.ThroughUs); err != nil {
+			return asTakeover(err)
+		}
+		if moves {
+			if err := f.note(ctx, &api.StandbyStep{CutUs: toUs, Tokens: f.tokens.keep(tables)}); err != nil {
+				return err
+			}
+		}
+		for i := range tables {
+			tables[i].fromUs = max(tables[i].fromUs, toUs)
 		}
 	}
 	f.Reached(time.UnixMicro(m.ThroughUs))

@@ -21,8 +21,12 @@ import (
 
 // A follower compares the standby's tables with those of a cut, and so need not know what came in between.
 
-// tablesAtOnce is how many tables take their changes at a time. They share the follower's memory.
-const tablesAtOnce = 4
+const (
+	// tablesAtOnce is how many tables take their changes at a time. They share the follower's memory.
+	tablesAtOnce = 4
+	// The changes between two stops take about one such part of that memory.
+	stopPart = 16
+)
 
 // followed is a table that serves on the standby, with the copy that it follows.
 type followed struct {
@@ -141,8 +145,35 @@ func (f *follower) restore(ctx context.Context, atUs int64, copies []*archive.Co
 	return err
 }
 
+// stops returns the moments by way of which the tables reach a cut, and that last. A long backlog would not fit in memory, and
+// to read all of it for each part of the keys takes longer than the backlog took to grow.
+//
+// A later follower finds the same stops, so it takes no record back to an earlier one than it has. That would be right
+// too, but the record might want a unique value that has since passed on, and the index would be built again.
+func (f *follower) stops(ctx context.Context, tables []followed, cutUs int64) (stops []int64, _ error) {
+	var files []archive.File
+	for _, t := range tables {
+		if t.copy.LastUs > t.fromUs {
+			more, err := t.copy.ChangesAfter(ctx, f.store, t.fromUs)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, more...)
+		}
+	}
+	slices.SortFunc(files, func(a, b archive.File) int { return cmp.Or(cmp.Compare(a.LastUs, b.LastUs), cmp.Compare(a.Name, b.Name)) })
+	var held int64
+	for i, file := range files[:max(len(files)-1, 0)] {
+		held += file.RawBytes + file.Rows*heldRowBytes
+		if held >= f.MemoryBytes/stopPart && file.LastUs < min(files[i+1].LastUs, cutUs) {
+			stops, held = append(stops, file.LastUs), 0
+		}
+	}
+	return append(stops, cutUs), nil
+}
+
 // advanceAll lets each table end what it has begun, so that one failure leaves no other's writes in doubt.
-func (f *follower) advanceAll(ctx context.Context, tables []followed, toUs int64) error {
+func (f *follower) advanceAll(ctx context.Context, tables []followed, toUs, cutUs int64) error {
 	var workers errgroup.Group
 	var failed atomic.Bool
 	workers.SetLimit(tablesAtOnce)
@@ -151,7 +182,7 @@ func (f *follower) advanceAll(ctx context.Context, tables []followed, toUs int64
 			if failed.Load() {
 				return nil
 			}
-			err := f.advance(ctx, t, toUs)
+			err := f.advance(ctx, t, toUs, cutUs)
 			if err != nil {
 				failed.Store(true)
 				err = fmt.Errorf("table %s: %w", t.Name, err)
@@ -164,10 +195,10 @@ func (f *follower) advanceAll(ctx context.Context, tables []followed, toUs int64
 	return err
 }
 
-// advance drops indexes before it changes records, and creates them afterwards. So the records that an index meets are
-// those of moments at which the other cluster had it too.
-func (f *follower) advance(ctx context.Context, t followed, toUs int64) error {
-	wanted := t.copy.SchemaAt(toUs)
+// advance takes a table to a stop on the way to a cut. It drops indexes before it changes records, and creates them at the
+// cut. So the records that an index meets are those of moments at which the other cluster had it too.
+func (f *follower) advance(ctx context.Context, t followed, toUs, cutUs int64) error {
+	wanted := t.copy.SchemaAt(cutUs)
 	err := f.dropIndexes(ctx, t.Table, func(x *api.Index) bool {
 		original := topology.IndexNamed(wanted, x.Name)
 		return !sameIndex(x, original) || original.State != api.Index_READY
@@ -178,7 +209,10 @@ func (f *follower) advance(ctx context.Context, t followed, toUs int64) error {
 	if err == nil {
 		err = f.checkTokens(ctx, t.Id)
 	}
-	if err != nil {
+	if err == nil && toUs > t.fromUs && f.Shards == 0 {
+		err = f.followLayout(ctx, t, toUs)
+	}
+	if err != nil || toUs < cutUs {
 		return err
 	}
 	if err := f.createIndexes(ctx, t.Table, wanted, api.Index_READY); err != nil {
@@ -189,13 +223,17 @@ func (f *follower) advance(ctx context.Context, t followed, toUs int64) error {
 			return err
 		}
 	}
-	if f.Shards == 0 {
-		for _, req := range layoutOf(t.copy.SchemaAt(t.fromUs), wanted) {
-			if err := f.alterTable(ctx, t.Table, req); errors.Is(err, client.ErrInvalid) { // The standby may be the smaller cluster.
-				f.Warn(fmt.Errorf("table %s keeps its shards and replicas as they are: %w", t.Name, err))
-			} else if err != nil {
-				return err
-			}
+	return nil
+}
+
+func (f *follower) followLayout(ctx context.Context, t followed, toUs int64) error {
+	for _, req := range layoutOf(t.copy.SchemaAt(t.fromUs), t.copy.SchemaAt(toUs)) {
+		switch err := f.alterTable(ctx, t.Table, req); {
+		case err == nil, errors.Is(err, client.ErrNoIndex):
+		case errors.Is(err, errInDoubt), errors.Is(err, ErrTakenOver), ctx.Err() != nil:
+			return err
+		default: // The standby may be the smaller cluster.
+			f.Warn(fmt.Errorf("table %s keeps its shards and replicas as they are: %w", t.Name, err))
 		}
 	}
 	return nil

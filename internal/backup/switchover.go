@@ -28,11 +28,17 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, options Option
 	if err == nil {
 		err = demote(view, "")
 	}
+	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return time.Time{}, err
+	}
+	unfinished := func(err error) (time.Time, error) {
+		return time.Time{}, fmt.Errorf("%w\nThe cluster may take no writes. Run this again to go on, or `ledgerline promote` there to take writes again", err)
+	}
 	if err == nil {
 		view, err = readCatalog(ctx, c)
 	}
 	if err != nil {
-		return time.Time{}, err
+		return unfinished(err)
 	}
 	b.demotedUs, b.stale = view.Role().GetDemotion().GetSinceUs(), true
 	if b.demotedUs == 0 {
@@ -45,7 +51,7 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, options Option
 		err = demote(view, s.String())
 	}
 	if err != nil {
-		return time.Time{}, fmt.Errorf("%w\nThe cluster takes no writes. Run this again to go on, or `ledgerline promote` there to take writes again", err)
+		return unfinished(err)
 	}
 	cut := time.UnixMicro(b.manifest.ThroughUs).UTC()
 	if err := b.Release(ctx); err != nil {

@@ -32,6 +32,14 @@ record, which the engine does not keep. The one call that promises an instant, t
 - The results by which retries are recognized do not come along, so a retried increment would count twice. A promoted table refuses
   retries whose ids the other cluster can have taken before the cut, which is up to 15 s after it, and all ids from before the promotion.
 
+## Found by reading the first version
+
+- **A long backlog was never caught up.** The replay holds one span of hashes in memory, and reads every file for each. By estimate an hour
+  at 30,000 writes a second takes 170 passes, and so over an hour. A follower now goes by way of moments that are 64 MB of changes apart.
+- **A standby's own losses were for good.** Old disks or a give-up can set a shard back under a catalog that names a later cut. Each cut is now
+  noted with a token for each table, which every shard checks after each cut that changes the table, and otherwise every 10 s.
+- **An old backup would have stalled its cuts,** to list the bucket for missing files, and to read every list after each new one.
+
 ## Cuts twice a second
 
 A manifest named up to 256 files of each table, and gained a list for each 256. At two cuts a second a week has 4,700 lists a table,

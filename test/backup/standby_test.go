@@ -289,7 +289,7 @@ func TestAStandbyHandsOverUniqueValues(t *testing.T) {
 	for id := 10; id < 150; id++ {
 		p.put("accounts", account{id, fmt.Sprint(id, "@accounts"), ""})
 	}
-	p.follow(p.place, backup.FollowOptions{MemoryBytes: 16 << 10})
+	p.follow(p.place, backup.FollowOptions{})
 	p.catchUp()
 	build := func() api.BuildID { return p.standby.view().TableNamed("accounts").Indexes[0].Build }
 	first := build()
@@ -317,6 +317,46 @@ func TestAStandbyHandsOverUniqueValues(t *testing.T) {
 	p.standby.has("accounts", p.read("accounts"))
 	if _, err = p.standby.Table("accounts").Put(t.Context(), account{999, "new", ""}); !errors.Is(err, client.ErrDuplicate) {
 		t.Errorf("a second owner got %v", err)
+	}
+}
+
+// reads counts how often each file of changes is read.
+type reads struct {
+	store.Store
+	files, calls atomic.Int64
+	seen         sync.Map
+}
+
+func (r *reads) Get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/changes-") {
+		r.calls.Add(1)
+		if _, again := r.seen.LoadOrStore(name, true); !again {
+			r.files.Add(1)
+		}
+	}
+	return r.Store.Get(ctx, name)
+}
+
+func TestAStandbyReadsALongBacklogOnce(t *testing.T) {
+	p := smallPair(t)
+	options := backup.FollowOptions{MemoryBytes: 32 << 10}
+	stop := p.follow(p.place, options)
+	p.catchUp()
+	p.check(stop())
+	build := p.standby.view().TableNamed("accounts").Indexes[0].Build
+	for range 30 {
+		p.rotate(0, 10)
+		p.cut()
+	}
+	counted := &reads{Store: p.place}
+	p.follow(counted, options)
+	p.catchUp()
+	p.standby.has("accounts", p.read("accounts"))
+	if files, calls := counted.files.Load(), counted.calls.Load(); files < 30 || calls > 2*files {
+		t.Errorf("it read %d files %d times", files, calls)
+	}
+	if p.standby.view().TableNamed("accounts").Indexes[0].Build != build {
+		t.Error("the index was built again")
 	}
 }
 

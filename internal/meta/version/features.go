@@ -115,6 +115,8 @@ const (
 	QuietBuckets Feature = Format6
 	// RetiringLongGoneNodes drains an empty node for good after an hour away.
 	RetiringLongGoneNodes Feature = Format6
+	// Standbys lets a cluster follow a backup, and puts the API keys into backups.
+	Standbys Feature = Format6
 	// StoredStamps stores how far each peer was heard to have got.
 	StoredStamps Feature = Format6
 	// TableLoads sends loads and pulls as sorted tables.

@@ -202,12 +202,14 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 	if step.CutUs > topology.LastCutUs(f) {
 		f.Cuts = withCut(f.Cuts, &api.ReachedCut{CutUs: step.CutUs, ReachedUs: l.term.ClusterTime().UnixMicro()})
 	}
-	switch {
-	case step.ApplyingUs >= max(topology.LastCutUs(f), f.ApplyingUs):
+	if step.CutUs != 0 && step.CutUs == topology.LastCutUs(f) { // The tokens grow with the shards, so they are in no node's view.
+		change.Standby = &api.StandbyStep{Tokens: step.Tokens}
+	}
+	switch begunUs := max(topology.LastCutUs(f), f.ApplyingUs); {
+	case step.ApplyingUs >= begunUs:
 		f.ApplyingUs = step.ApplyingUs
-	case step.CutUs >= max(topology.LastCutUs(f), f.ApplyingUs):
-		// The tokens grow with the shards, so they are in no node's view.
-		f.ApplyingUs, change.Standby = 0, &api.StandbyStep{Tokens: step.Tokens}
+	case step.CutUs >= begunUs:
+		f.ApplyingUs = 0
 	}
 	change.Delta = e.delta()
 	l.propose(change, func() { answer(r, &wire.CatalogReply{}) })

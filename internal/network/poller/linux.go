@@ -9,7 +9,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,7 +30,7 @@ const readsPerPoll = 64
 // a second one, which the runtime does watch, but is armed there only by Readable.
 type Poller struct {
 	sockets  int
-	bell     int // an eventfd, which ends an Await
+	bell     int // an eventfd among the sockets, which ends an Await. Each write is an edge, so it is never read.
 	outerFD  int
 	outer    *os.File
 	readable chan struct{}
@@ -41,6 +43,11 @@ type Poller struct {
 	mu     sync.Mutex // held while polling, so no socket is closed under a read
 	conns  map[int32]*Conn
 	events [128]unix.EpollEvent
+	// found is the part of events that the last Await has left for the next poll, unless changes has risen
+	// beyond foundAt. That counts the polls and the sockets that leave the set, after which an event may be out of date.
+	found   []unix.EpollEvent
+	foundAt uint64
+	changes atomic.Uint64
 }
 
 // Conn is an ordinary connection until it is served.
@@ -81,6 +88,7 @@ func New() (_ *Poller, err error) {
 	}
 	p.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	err = errors.Join(err, unix.SetNonblock(p.outerFD, true), unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{}))
+	err = errors.Join(err, unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, p.bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(p.bell)}))
 	p.outer = os.NewFile(uintptr(p.outerFD), "epoll")
 	if err != nil {
 		p.Close()
@@ -122,17 +130,31 @@ func (p *Poller) Readable() <-chan struct{} {
 //
 // The kernel wakes the caller's own thread, where Readable takes two threads and the scheduler. In return that thread
 // keeps its processor meanwhile, so the timeout should be short. A signal, as for the garbage collector, ends the wait.
+// The next Poll reads only the sockets that it has found, and so should follow at once.
 func (p *Poller) Await(timeout time.Duration) {
-	fds := [2]unix.PollFd{{Fd: int32(p.sockets), Events: unix.POLLIN}, {Fd: int32(p.bell), Events: unix.POLLIN}}
-	limit := unix.NsecToTimespec(int64(timeout))
-	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds)), uintptr(len(fds)), uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
-	if fds[1].Revents != 0 {
-		var count [8]byte
-		_, _ = quietCall(unix.SYS_READ, uintptr(p.bell), count[:])
+	var events [16]unix.EpollEvent
+	before, limit := p.changes.Load(), unix.NsecToTimespec(int64(timeout))
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.sockets), uintptr(unsafe.Pointer(&events)), uintptr(len(events)), uintptr(unsafe.Pointer(&limit)), 0, 0)
+	switch {
+	case errno != 0 && errno != unix.EINTR: // Linux has had that call since 5.11. This way costs a third more.
+		set := unix.PollFd{Fd: int32(p.sockets), Events: unix.POLLIN}
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&set)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
+	case errno == 0 && int(n) < len(events) && p.mu.TryLock():
+		p.found, p.foundAt = append(p.events[:0], events[:n]...), before
+		p.mu.Unlock()
 	}
 }
 
-// Interrupt ends the present Await, or else the next.
+// takeEvents needs the lock.
+func (p *Poller) takeEvents() []unix.EpollEvent {
+	events := p.found
+	if p.found = nil; p.changes.Add(1) != p.foundAt+1 || events == nil {
+		events = p.events[:ready(uintptr(p.sockets), p.events[:])]
+	}
+	return slices.DeleteFunc(events, func(e unix.EpollEvent) bool { return e.Fd == int32(p.bell) })
+}
+
+// Interrupt ends the present Await, or else the next unless a Poll comes first.
 func (p *Poller) Interrupt() {
 	var one [8]byte
 	binary.NativeEndian.PutUint64(one[:], 1)
@@ -146,7 +168,7 @@ func (p *Poller) Poll() {
 		return
 	}
 	defer p.mu.Unlock()
-	events := p.events[:ready(uintptr(p.sockets), p.events[:])]
+	events := p.takeEvents()
 	for _, event := range events {
 		warm.Object(p.conns[event.Fd])
 	}
@@ -162,7 +184,7 @@ func (p *Poller) Poll() {
 		if move, ok := errors.AsType[Move](err); ok {
 			p.handOver(c, move.To)
 		} else if pause, ok := errors.AsType[Pause](err); ok {
-			_ = p.watchFor(c, unix.EPOLL_CTL_DEL, 0)
+			p.unwatch(c)
 			time.AfterFunc(time.Duration(pause), func() { p.resume(c) })
 		} else if !errors.Is(err, ErrDrained) {
 			p.remove(c)
@@ -188,6 +210,11 @@ func (p *Poller) resume(c *Conn) {
 // watchFor can fail only when it adds a socket.
 func (p *Poller) watchFor(c *Conn, op int, events uint32) error {
 	return unix.EpollCtl(p.sockets, op, c.fd, &unix.EpollEvent{Events: events, Fd: int32(c.fd)})
+}
+
+func (p *Poller) unwatch(c *Conn) {
+	_ = p.watchFor(c, unix.EPOLL_CTL_DEL, 0)
+	p.changes.Add(1)
 }
 
 // Wrap prepares a connection for Serve.
@@ -279,7 +306,7 @@ func (c *Conn) stop() {
 
 func (p *Poller) remove(c *Conn) {
 	delete(p.conns, int32(c.fd))
-	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, c.fd, nil)
+	p.unwatch(c)
 	if c.borrowed {
 		return
 	}

@@ -1,14 +1,6 @@
 package raftlog
 
-import (
-	"errors"
-	"hash/crc32"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ledgerline/ledgerline/internal/sys/affinity"
-	"github.com/ledgerline/ledgerline/internal/sys/futex"
-)
+import "hash/crc32"
 
 // A small frame waits for one sync instead of two in a row. Its record in the end file carries a copy of it, and both
 // files are synced at once. A power cut may leave any of their sectors as they were, so a start finds one of these:
@@ -89,37 +81,4 @@ func (r *recovery) restoreLastFrame(copies map[position][]byte) {
 	if r.replayRecords(frame[frameHeaderBytes:], at(r.number, r.end+frameHeaderBytes)) {
 		r.lastFrame, r.end = r.end, r.end+copy(r.bytes[r.end:], frame)
 	}
-}
-
-// A sideSyncer syncs one file on a goroutine of its own, while its caller syncs another.
-type sideSyncer struct {
-	begin, done futex.Bell
-	// The bells hand these over. A nil file ends the goroutine.
-	file vfs.File
-	err  error
-}
-
-func (y *sideSyncer) run() {
-	defer affinity.Hurry()() // Every write waits for it.
-	for y.begin.Wait(); y.file != nil; y.begin.Wait() {
-		y.err = y.file.SyncData()
-		y.done.Ring()
-	}
-}
-
-func (y *sideSyncer) stop() {
-	y.file = nil
-	y.begin.Ring()
-}
-
-// syncBoth takes the files in turn if there is no sideSyncer.
-func (y *sideSyncer) syncBoth(a, b vfs.File) error {
-	if y == nil {
-		return errors.Join(b.SyncData(), a.SyncData())
-	}
-	y.file = b
-	y.begin.Ring()
-	err := a.SyncData()
-	y.done.Wait()
-	return errors.Join(err, y.err)
 }

@@ -29,6 +29,7 @@ The limit on size also bounds the cost in bandwidth: frames grow on a disk that 
 | One file alone, as a bound | 225, 456; 64 | 164, 297; 40 | 210, 327; 48 |
 
 So on a quick disk two files get at most half of what one would, since each has its flush. We took the thread because it overlaps the whole of a slow sync, whatever makes that slow.
+Later we kept it only for disks whose second sync is slow ([why](../speed/cheaper-loops.md#syncing-two-files)).
 
 **Restores.** A restore shows by having changed both files after their last deadline ([how](../bugs/bug-restore-that-truncates-nothing.md)). Both now have unsynced writes together.
 A file system that made both change times durable, and the bytes of neither, would make the directory count as a copy after a power cut. That takes a whole commit of its journal

@@ -19,6 +19,8 @@ const (
 	slowSecondSync = 400 * time.Microsecond
 	// The thread then takes twice as many syncs as the last time, and at most so many, before the cheap way is tried again.
 	maxSyncsAside = 4096
+	// A start knows nothing of its disk, and begins with the way that is never slower.
+	firstSyncsAside = 16
 )
 
 // A sideSyncer syncs one file while its caller syncs another.

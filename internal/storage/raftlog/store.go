@@ -216,7 +216,7 @@ func (s *Store) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	helpers.Go(func() { s.keepAhead(ctx) })
-	side := &sideSyncer{begin: futex.New(), done: futex.New()}
+	side := &sideSyncer{begin: futex.New(), done: futex.New(), left: firstSyncsAside}
 	helpers.Go(side.run)
 	defer side.stop()
 	s.setSideSyncer(side)

@@ -161,7 +161,9 @@ func (f *follower) stops(ctx context.Context, tables []followed, cutUs int64) (s
 			files = append(files, more...)
 		}
 	}
-	slices.SortFunc(files, func(a, b archive.File) int { return cmp.Or(cmp.Compare(a.LastUs, b.LastUs), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(files, func(a, b archive.File) int {
+		return cmp.Or(cmp.Compare(a.LastUs, b.LastUs), cmp.Compare(a.Name, b.Name))
+	})
 	var held int64
 	for i, file := range files[:max(len(files)-1, 0)] {
 		held += file.RawBytes + file.Rows*heldRowBytes

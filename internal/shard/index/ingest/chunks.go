@@ -59,6 +59,15 @@ func (p *pace) end(now time.Duration, bytes int, share float64) time.Duration {
 	return p.freeAt - now
 }
 
+// countedBytes is less without clients. The shard of the most common value would otherwise hold a whole build to 100,000 of its
+// entries a second, wherever a round of the log is slow. Time for which chunks really queue still counts, up to that bound.
+func countedBytes(size int, idle bool) int {
+	if idle {
+		return size / 4
+	}
+	return size
+}
+
 // chunkShare returns for what part of the time chunks may keep the log busy.
 func chunkShare(spare float64, sources int, resharding bool) float64 {
 	share := maxShare * min(spare, 1)
@@ -81,13 +90,14 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
 		share := chunkShare(in.term.Allowance(cause.Bulk, 0), len(in.sources), in.state.Index.Replaces != 0)
-		pause := in.pace.end(in.term.Now(), size, share)
+		idle := shard.HasNoClients(in.term)
+		pause := in.pace.end(in.term.Now(), countedBytes(size, idle), share)
 		source, isSource := in.state.Source(req.From.Shard)
 		if !isSource {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged", req.From.Shard))
 			return
 		}
-		reply := &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source), Idle: shard.HasNoClients(in.term)}
+		reply := &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source), Idle: idle}
 		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: reply}})
 		if chunk.Done {
 			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.

@@ -53,3 +53,18 @@ func TestOneBusyShardLetsABuildDoAHundredMillionRowsInNineMinutes(t *testing.T) 
 		t.Errorf("it takes %v", now)
 	}
 }
+
+// The busiest merchant has 7% of the open orders.
+func TestAnIdleShardTakesTheBusiestValueOfABillionRecordsInThreeMinutes(t *testing.T) {
+	const partEntries, entryBytes, roundTrip = 2300, 60, 30 * time.Millisecond
+	var p pace
+	var now time.Duration
+	for entries := 0; entries < 33_000_000; entries += partEntries {
+		p.begin(now - roundTrip)
+		p.end(now, countedBytes(partEntries*entryBytes, true), chunkShare(sched.IdleShare, 270, false))
+		now = p.freeAt
+	}
+	if now > 3*time.Minute {
+		t.Errorf("it takes %v", now)
+	}
+}

@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 )
 
-// One command can load about a million rows a second. So that a restore grows with its cluster, it hands shares of a
+// One command would have to read and send every record. So that a restore grows with its cluster, it hands shares of a
 // replay to the nodes that can read the backup themselves (reader.go). A share is a stretch of the files of records, and one
 // in so many of the keys that have changed. It needs all the changes, to know which of its records are out of date.
 //

@@ -18,3 +18,5 @@ wait for heirs have types of their own. That took `replica` from 143 methods to 
 
 Seven planted bugs had to be moved with the code, and no model changed. Eighteen schedules gave the same counts before and after.
 `restored-witness-remembers` is not caught by its test, and was not before the move either. We have not traced which other rule now stops it.
+
+300 new schedules passed afterwards, as did 28 of 29 earlier reproductions of old disks and copies. The last [needs format 3](../storage/dropping-format-3.md).

@@ -21,3 +21,6 @@ The Go client now refuses a cluster of format 3. It would otherwise send options
 We considered a method for each feature, which is three lines where a constant is one.
 
 **Tests.** `TestAClusterOfFormat3IsToldItsWayAndUpgradesByIt` takes three nodes through both steps, and `TestADirectoryOfFormat3OpensByWayOfFormat5` a stored directory.
+
+Nine earlier reproductions use the program of format 3. One was run again, and could not be staged. It passes as a copy that starts from 00d62b12. Two that are about
+stored definitions pass as copies that go by way of 00d62b12. Nobody else has checked those copies yet, and the other six were not run.

@@ -40,3 +40,9 @@ So a lookup's median went from 0.8 to 1.3 times the bare round trip, which the v
 ## A leader that rested while its cluster grew
 
 Schedule 91209 refused a page with "the index's leader may have been paused", long after its last fault. The cluster had begun as one node, where a leader needs no other clocks. That was decided at each round, and a shard that rests has none. So its first leases after the growth had no readings to be timed by. `AwaitClocks` now looks again, and waits for a round. No answer was wrong. `TestAnIndexThatRestedWhileItsClusterGrewAnswersItsFirstQueries` failed without that.
+
+## A planned stop held lookups for 250 ms
+
+A leader waits for the clocks that it has heard all along. After a hand-over that was often only the stopping node's, which had answered first. When that node went, every barrier of the shard waited until its last reading was stale.
+`bench failover --faults stop` showed it, with three nodes on four CPUs at 5,000 logins and sign-ups a second: the slowest login took 221 to 249 ms in seven runs of seven. The slow calls' log put all of that in the stage `replicas`.
+A barrier no longer waits for a node that is down or suspect. The slowest login then took 35, 18 and 8 ms.

@@ -94,10 +94,13 @@ func (t *term) suffice(among func(api.NodeID) bool) bool {
 // chooseClocks has Elapsed go by the nodes that have answered a round, and reports whether those suffice.
 //
 // A node that has just come back cannot time the leases from before. Every row would be checked if the leader went
-// by its clock, so the leader waits for the steady nodes instead, while there are enough of those.
+// by its clock, so the leader waits for the steady nodes instead, while there are enough of those. One that has just
+// gone still seems steady for a while, and to wait for that would stop every lookup meanwhile.
 func (t *term) chooseClocks(round uint64) bool {
 	c, now := &t.clocks, t.Now()
-	steadySuffice := t.suffice(func(node api.NodeID) bool { return c.Steady(node, now) })
+	steadySuffice := t.suffice(func(node api.NodeID) bool {
+		return c.Steady(node, now) && (c.Answered(node, round) || !t.r.set.Peer(node).Down && !t.r.set.Peer(node).Suspect)
+	})
 	counts := func(node api.NodeID) bool { return c.Answered(node, round) && (!steadySuffice || c.Steady(node, now)) }
 	if !t.suffice(counts) {
 		return false

@@ -94,7 +94,7 @@ func (w *worker) claim(j job, write func(email string) error) (email string, own
 // finishClaim counts "duplicate" as an answer.
 func (d *dispatcher) finishClaim(kind report.Kind, due oracle.Time, err error) {
 	if quillmart.Code(err) == api.Error_DUPLICATE {
-		err = nil
+		err, kind = nil, report.UpdateAccount // Trial: duplicates are timed apart.
 	}
 	d.finish(kind, due, d.now(), err)
 }

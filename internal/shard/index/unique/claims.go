@@ -8,6 +8,7 @@ package unique
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"time"
 
@@ -55,7 +56,11 @@ type Claims struct {
 	witness *Witness
 	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
 	waiting map[string][]*waiter
+	trialProposed map[string]bool
 }
+
+// An unsafe bound: claims are granted from memory.
+var trialFromMemory = os.Getenv("LL_FROM_MEMORY") != ""
 
 type waiter struct {
 	woken bool
@@ -64,7 +69,7 @@ type waiter struct {
 
 // NewClaims makes the Claims of a term.
 func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest Ingest, witness *Witness) *Claims {
-	return &Claims{state: s, env: env, log: log, ingest: ingest, witness: witness, waiting: map[string][]*waiter{}}
+	return &Claims{state: s, env: env, log: log, ingest: ingest, witness: witness, waiting: map[string][]*waiter{}, trialProposed: map[string]bool{}}
 }
 
 // Place answers a source's claim.
@@ -139,6 +144,12 @@ func (c *Claims) propose(req *shard.Request, claim *wire.Intent) {
 		}
 	})
 	c.log.Hurry()
+	if trialFromMemory && !c.trialProposed[string(valueOf(claim))] {
+		value := string(valueOf(claim))
+		c.trialProposed[value] = true
+		c.env.After(time.Second, func() { delete(c.trialProposed, value) })
+		req.Reply(&wire.Reply{})
+	}
 }
 
 // vacant reports whether a claim that is proposed now will find no entry for its value, which spares every follower

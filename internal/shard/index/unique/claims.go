@@ -8,7 +8,6 @@ package unique
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"time"
 
@@ -62,7 +61,6 @@ type Claims struct {
 	unlogged map[string]unloggedClaims
 	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
 	waiting map[string][]*waiter
-	trialProposed map[string]bool
 }
 
 type unloggedClaims struct {

@@ -1,6 +1,7 @@
 package unique
 
 import (
+	"os"
 	"slices"
 	"time"
 
@@ -137,7 +138,7 @@ func (ps *Permits) Tick() {
 
 func (ps *Permits) mayGrantEarly() bool {
 	view := ps.term.View()
-	return !version.Lacks(view.Format, version.Format6) && ps.state.Refusal(view) == nil && !ps.state.Unconfirmed(ps.term)
+	return !trialOff && !version.Lacks(view.Format, version.Format6) && ps.state.Refusal(view) == nil && !ps.state.Unconfirmed(ps.term)
 }
 
 // suits reports whether a source has a majority whenever this shard has one, as far as this node can tell.
@@ -225,3 +226,5 @@ func (ps *Permits) end(source api.ShardID) {
 	p.number, p.ending = 0, true
 	ps.log.Propose(&wire.IndexCommand{SourceShard: source, Permit: wire.IndexCommand_ENDS}, func(any) { delete(ps.bySource, source) })
 }
+
+var trialOff = os.Getenv("LL_NO_PERMITS") != ""

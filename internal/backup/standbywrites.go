@@ -12,8 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/backup/handover"
 )
 
 // A standby's records change by ordinary writes, so its indexes keep their promises. The writes of one cut have no order,
@@ -135,8 +134,15 @@ func (f *follower) writeAll(ctx context.Context, writes []*api.WriteRequest) (re
 
 // handOver makes each write after those whose records have the values that it takes.
 func (f *follower) handOver(ctx context.Context, t *api.Table, writes []*api.WriteRequest) error {
-	givers, err := f.givers(ctx, t, writes)
-	if err != nil {
+	records := make([][]byte, len(writes))
+	for i, w := range writes {
+		records[i] = w.Fields
+	}
+	var rings, givers [][]int
+	if err := persist(ctx, func() (err error) {
+		rings, givers, err = handover.Order(ctx, f.client, t, records)
+		return err
+	}); err != nil {
 		return err
 	}
 	var workers errgroup.Group
@@ -144,7 +150,7 @@ func (f *follower) handOver(ctx context.Context, t *api.Table, writes []*api.Wri
 	var failure error
 	workers.SetLimit(handoversAtOnce)
 	ended := make([]chan struct{}, len(writes))
-	for _, ring := range rings(givers) {
+	for _, ring := range rings {
 		done := make(chan struct{})
 		var together []*api.WriteRequest
 		var before []chan struct{}
@@ -200,62 +206,4 @@ func (f *follower) writeTogether(ctx context.Context, writes []*api.WriteRequest
 		return err
 	})
 	return worse(unknown, err)
-}
-
-// givers returns, for each put, those of the others whose records now have a unique value that it takes.
-func (f *follower) givers(ctx context.Context, t *api.Table, puts []*api.WriteRequest) ([][]int, error) {
-	var unique []*schema.Index
-	for _, x := range t.Indexes {
-		if x.Definition.Unique && topology.IndexNamed(t, x.Name) == x {
-			unique = append(unique, schema.NewIndex(t, x.Definition))
-		}
-	}
-	type value struct {
-		index   int
-		encoded string
-	}
-	valuesOf := func(record []byte) (values []value) {
-		for i, x := range unique {
-			entries, _ := x.Entries(record, nil) // A record that cannot be indexed has no value.
-			for _, e := range entries {
-				values = append(values, value{i, string(e.Key[:e.SortAt])})
-			}
-		}
-		return values
-	}
-	var readers errgroup.Group
-	readers.SetLimit(handoversAtOnce)
-	held := make([][]value, len(puts))
-	for i, put := range puts {
-		readers.Go(func() error {
-			key, err := keyDocument(t, put.Fields)
-			if err != nil {
-				return err
-			}
-			return persist(ctx, func() error {
-				now, err := f.client.Get(ctx, &api.GetRequest{Table: t.Name, Key: key})
-				if held[i] = valuesOf(now.GetRecord()); errors.Is(err, client.ErrNotFound) {
-					return nil
-				}
-				return err
-			})
-		})
-	}
-	if err := readers.Wait(); err != nil {
-		return nil, err
-	}
-	holders, givers := map[value]int{}, make([][]int, len(puts))
-	for i, values := range held {
-		for _, v := range values {
-			holders[v] = i
-		}
-	}
-	for i, put := range puts {
-		for _, v := range valuesOf(put.Fields) {
-			if holder, isHeld := holders[v]; isHeld && holder != i {
-				givers[i] = append(givers[i], holder)
-			}
-		}
-	}
-	return givers, nil
 }

@@ -1,4 +1,4 @@
-package backup
+package handover
 
 import (
 	"math/rand/v2"

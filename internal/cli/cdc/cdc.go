@@ -1,0 +1,293 @@
+// Package cdc applies another store's changes to a table: change data capture.
+//
+// A second table has, for each key, the position of the last change that it has taken, also if that was a delete. A record
+// and its position change in one transaction, and only for a later position. So changes may come twice, in any order, and
+// from several imports at once, and an import that has stopped needs no bookmark.
+package cdc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup/handover"
+	"github.com/ledgerline/ledgerline/internal/cli/bulk"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+const (
+	// A batch has at most so many changes or bytes, and ends earlier if the input pauses.
+	batchChanges, batchBytes = 4096, 32 << 20
+	inputPause               = 20 * time.Millisecond
+	keysAtOnce               = 256
+	// The changes that wait for a unique value take at most so many bytes.
+	maxWaitingBytes = 256 << 20
+	// patience is how long a change is tried again while the cluster is busy or down.
+	patience, retryPause = time.Minute, 50 * time.Millisecond
+)
+
+// Change is one write of the source.
+type Change struct {
+	// Source names the other store's table, as far as the format does.
+	Source string
+	Position
+	// Fields is the new record. That of a delete has at least the key.
+	Fields  record.Doc
+	Deletes bool
+
+	line int64
+	key  string
+	// refusal, unless nil, is what is wrong with it.
+	refusal error
+}
+
+var formats = map[string]func(text []byte) ([]Change, error){"dynamodb": fromDynamoDB, "debezium": fromDebezium}
+
+// Counts says what has become of the changes. Skipped ones were no later than their key's last.
+type Counts struct {
+	Applied int64 `json:"applied"`
+	Skipped int64 `json:"skipped"`
+	Refused int64 `json:"refused"`
+}
+
+// Import applies one input to a table.
+type Import struct {
+	Client *client.Client
+	Table  *api.Table
+	Format string
+	// Refused is told of each change that is left out for a fault. Its calls do not overlap.
+	Refused func(line int64, reason error)
+
+	counts Counts
+	source string
+	// waiting has the changes that a unique index has refused. The one that frees the value may come later.
+	waiting      []*Change
+	waitingBytes int
+}
+
+// Run returns what it has done, also with an error. It stops where the input is malformed.
+func (im *Import) Run(ctx context.Context, input io.Reader) (Counts, error) {
+	if formats[im.Format] == nil {
+		return Counts{}, errors.New("--changes needs --format dynamodb or --format debezium")
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	changes := make(chan *Change, keysAtOnce)
+	var malformed error
+	go func() { // It is not waited for, since nothing interrupts the read of a pipe.
+		defer close(changes)
+		malformed = im.read(ctx, input, changes)
+	}()
+	for more := true; more; {
+		var batch []*Change
+		batch, more = nextBatch(ctx, changes)
+		if err := cmp.Or(ctx.Err(), im.applyBatch(ctx, batch)); err != nil {
+			return im.counts, err
+		}
+	}
+	err := im.applyWaiting(ctx)
+	return im.counts, cmp.Or(err, malformed)
+}
+
+func (im *Import) read(ctx context.Context, input io.Reader, into chan<- *Change) error {
+	return bulk.EachJSON(input, func(line int64, text []byte) error {
+		changes, err := formats[im.Format](text)
+		if errors.Is(err, errTruncated) {
+			return fmt.Errorf("line %d: %w", line, err)
+		} else if err != nil {
+			changes = []Change{{refusal: err}}
+		}
+		for _, c := range changes {
+			if c.line = line; c.refusal == nil {
+				c.refusal = c.prepare(im.Table)
+			}
+			select {
+			case into <- &c:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Change) prepare(table *api.Table) error {
+	if err := record.Check(c.Fields); err != nil {
+		return err
+	}
+	key, err := schema.Key(table, c.Fields)
+	if c.key = string(key); err == nil && !c.Deletes {
+		c.Digest = strconv.FormatUint(schema.ValueFingerprint(record.Map(c.Fields)), 36)
+	}
+	return err
+}
+
+func nextBatch(ctx context.Context, changes <-chan *Change) (batch []*Change, more bool) {
+	var full <-chan time.Time
+	for size := 0; len(batch) < batchChanges && size < batchBytes; {
+		select {
+		case c, open := <-changes:
+			if !open {
+				return batch, false
+			}
+			if batch, size = append(batch, c), size+len(c.Fields); full == nil {
+				full = time.After(inputPause)
+			}
+		case <-full:
+			return batch, true
+		case <-ctx.Done():
+			return nil, false
+		}
+	}
+	return batch, true
+}
+
+func (im *Import) refuse(c *Change, reason error) {
+	im.counts.Refused++
+	im.Refused(c.line, reason)
+}
+
+func (im *Import) refuseAll(changes []*Change, reason error) {
+	for _, c := range changes {
+		im.refuse(c, reason)
+	}
+}
+
+// applyBatch gives each key its last change, side by side. If that is refused, the key's changes are made one by one, in
+// the input's order, so that only the faulty ones are left out.
+func (im *Import) applyBatch(ctx context.Context, batch []*Change) error {
+	for _, c := range batch {
+		if c.refusal == nil && im.source == "" {
+			if err := im.openPositions(ctx, c.Source); err != nil {
+				return err
+			}
+		}
+		if c.refusal == nil && c.Source != im.source {
+			c.refusal = fmt.Errorf("it is a change of %q, and table %s follows %q", c.Source, im.Table.Name, im.source)
+		}
+		if c.refusal != nil {
+			im.refuse(c, c.refusal)
+		}
+	}
+	batch = slices.DeleteFunc(batch, func(c *Change) bool { return c.refusal != nil })
+	lines, refused := byKey(batch), map[string]bool{}
+	applied, refusals := make([]int, len(lines)), make([]error, len(lines))
+	workers, working := errgroup.WithContext(ctx)
+	workers.SetLimit(keysAtOnce)
+	for i, line := range lines {
+		workers.Go(func() (err error) {
+			applied[i], refusals[i], err = im.apply(working, line)
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	for i, line := range lines {
+		if refused[line[0].key] = refusals[i] != nil; refusals[i] == nil {
+			im.count(applied[i], len(line))
+		}
+	}
+	return im.applyInTurn(ctx, slices.DeleteFunc(batch, func(c *Change) bool { return !refused[c.key] }))
+}
+
+func (im *Import) count(applied, of int) {
+	im.counts.Applied += int64(applied)
+	im.counts.Skipped += int64(of - applied)
+}
+
+func (im *Import) applyInTurn(ctx context.Context, changes []*Change) error {
+	for _, c := range changes {
+		switch applied, refusal, err := im.apply(ctx, []*Change{c}); {
+		case err != nil:
+			return err
+		case refusal == nil:
+			im.count(applied, 1)
+		case errors.Is(refusal, client.ErrDuplicate) && im.waitingBytes < maxWaitingBytes:
+			im.waiting, im.waitingBytes = append(im.waiting, c), im.waitingBytes+len(c.Fields)
+		default:
+			im.refuse(c, refusal)
+		}
+	}
+	return nil
+}
+
+// applyWaiting makes each change after those that free its unique values, or together with them.
+func (im *Import) applyWaiting(ctx context.Context) error {
+	var lines [][]*Change
+	var records [][]byte
+	for _, line := range byKey(im.waiting) {
+		switch _, writes, err := im.plan(ctx, line); {
+		case errors.Is(err, errSamePlace), errors.Is(err, errRestarted):
+			im.refuseAll(line, err)
+		case err != nil:
+			return err
+		case writes == nil: // A later change has passed them.
+			im.count(0, len(line))
+		default:
+			lines, records = append(lines, line), append(records, writes[1].Fields)
+		}
+	}
+	groups, _, err := handover.Order(ctx, im.Client, im.Table, records)
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		var together [][]*Change
+		for _, at := range group {
+			together = append(together, lines[at])
+		}
+		switch applied, refusal, err := im.apply(ctx, together...); {
+		case err != nil:
+			return err
+		case refusal == nil:
+			im.count(applied, len(slices.Concat(together...)))
+		case len(group) > 1:
+			im.refuseAll(slices.Concat(together...), fmt.Errorf("%d records pass their unique values round, which takes one transaction: %w", len(group), refusal))
+		default:
+			im.refuseAll(together[0], refusal)
+		}
+	}
+	return nil
+}
+
+// byKey keeps the order of each key's changes.
+func byKey(changes []*Change) (lines [][]*Change) {
+	place := map[string]int{}
+	for _, c := range changes {
+		if at, known := place[c.key]; known {
+			lines[at] = append(lines[at], c)
+		} else {
+			place[c.key], lines = len(lines), append(lines, []*Change{c})
+		}
+	}
+	return lines
+}
+
+// apply takes some keys' changes in one transaction, and returns how many were later than those before. It is safe for concurrent use.
+func (im *Import) apply(ctx context.Context, lines ...[]*Change) (applied int, refusal, _ error) {
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		applied, err := im.try(ctx, lines)
+		e, _ := errors.AsType[*api.Error](err)
+		switch code := e.GetCode(); {
+		case err == nil:
+			return applied, nil, nil
+		case ctx.Err() != nil, e.GetReason() == api.Error_STANDBY, time.Since(began) > patience:
+			return 0, nil, err
+		case e == nil, code == api.Error_INVALID, code == api.Error_DUPLICATE:
+			return 0, err, nil
+		case code == api.Error_NOT_FOUND, code == api.Error_FORBIDDEN, code == api.Error_UNAUTHENTICATED:
+			return 0, nil, err
+		}
+	}
+}

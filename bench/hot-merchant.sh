@@ -12,7 +12,7 @@ binary=$(realpath -e "${1:?$usage}")
 rate=${2:?$usage}
 shift 2
 generator_cpus=${GENERATOR_CPUS:-14}
-parts=$(((generator_cpus + 1) / 2))
+parts=$((generator_cpus > 4 ? generator_cpus / 2 : 2))
 mapfile -t cpus < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 for_nodes=$(IFS=,; echo "${cpus[*]:0:${#cpus[@]}-generator_cpus}")
 for_generators=$(IFS=,; echo "${cpus[*]: -generator_cpus}")

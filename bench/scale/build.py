@@ -72,6 +72,7 @@ EDITS = [
         "func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {",
         '@ p.counts().Add("in", p.kindOf(e), 1);',
     ),
+    ("replication/replica/jobs.go", "return e.r.set.Lane.Load()", "return max(e.r.set.Lane.Load(), probe.LaneLoad)"),
     ("replication/host/receive.go", "w := h.workerOf(id)", "@; w.countSubmission(req)"),
 ]
 # This is how the product asks the kernel itself to wait.

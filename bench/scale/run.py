@@ -66,6 +66,7 @@ def parse_arguments() -> argparse.Namespace:
         ("orders", 100_000, "to load"),
         ("accounts", 20_000, "to load"),
         ("sync-us", 500, "how long a sync takes"),
+        ("lane-load", 0.0, "what shards are told of their lanes' load, which starts relays"),
         ("node-flags", "", "for ledgerline node"),
         ("shop-flags", "", "for both the load and the run, such as --merchants"),
         ("bench-flags", "", "for the run, such as --mix"),
@@ -128,7 +129,7 @@ def measure(args: argparse.Namespace, clock: SlowClock) -> int:
 def main(args: argparse.Namespace) -> None:
     PROBES.mkdir()
     args.results.mkdir(parents=True)
-    os.environ.update(PROBE_DIR=str(PROBES), PROBE_SYNC_US=str(args.sync_us))
+    os.environ.update(PROBE_DIR=str(PROBES), PROBE_SYNC_US=str(args.sync_us), PROBE_LANE_LOAD=str(args.lane_load))
     clock = SlowClock(PROBES / "clock", args.slow_setup)
     cluster = start_cluster(args)
     try:

@@ -36,6 +36,8 @@ var (
 	Packets, Bytes, Syncs atomic.Int64
 	// SyncTime stands in for a disk, since the data is in memory.
 	SyncTime time.Duration
+	// LaneLoad is the least that a shard is told of its lane's load, since work takes next to no time by the slow clock.
+	LaneLoad float64
 	// BootedAt is the slow clock's time of day when its monotonic time was 0.
 	BootedAt int64
 )
@@ -90,6 +92,7 @@ func init() {
 	runtime.FollowSlowClock(table)
 	micros, _ := strconv.Atoi(os.Getenv("PROBE_SYNC_US"))
 	SyncTime = time.Duration(micros) * time.Microsecond
+	LaneLoad, _ = strconv.ParseFloat(os.Getenv("PROBE_LANE_LOAD"), 64)
 	name := os.Getenv("PROBE_NAME")
 	if at := slices.Index(os.Args, "--name"); at > 0 && os.Args[1] == "node" {
 		name = os.Args[at+1]

@@ -43,8 +43,8 @@ def report(results: Path) -> None:
     for path in results.glob("n*.jsonl"):
         for key, n in rates(path, *window).items():
             match key.split("."):
-                case [lane, group, kind]:
-                    lanes[f"{path.stem}.{lane}"][group][kind] += n
+                case [number, group, kind]:
+                    lanes[f"{path.stem}.{number}"][group][kind] += n
                     all_lanes[group][kind] += n
                     served[path.stem] += n if group == "clients" else 0
                 case _:

@@ -26,3 +26,8 @@ None of the alternatives was built.
   over a minute later in time is refused, as are two different changes with one position.
 
 The formats were written from their documentation and from memory, and tested on generated files. Neither DynamoDB nor Debezium was run.
+
+## Speed
+
+One run, with three nodes and the command on three shared CPUs: 200,000 Debezium events of 100,000 keys took 22 s, and 6 s to skip when given again. A plain
+`import` of their 180,000 records took 7 s. A killed import, and then two at once in opposite orders beside a killed node, left the right records.

@@ -403,6 +403,46 @@ func TestAPromotionEndsACutThatTheFollowerLeftInPart(t *testing.T) {
 	s.has("others", p.read("others"))
 }
 
+// paused holds the first read of a file of changes until it is told to go on.
+type paused struct {
+	store.Store
+	reached, resume chan struct{}
+	once            sync.Once
+}
+
+func (p *paused) Get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/changes-") {
+		p.once.Do(func() {
+			close(p.reached)
+			select {
+			case <-p.resume:
+			case <-ctx.Done():
+			}
+		})
+	}
+	return p.Store.Get(ctx, name)
+}
+
+func TestAFollowerThatWakesAfterAnotherHasTakenOverUndoesNothing(t *testing.T) {
+	p := smallPair(t)
+	slow, ended := &paused{Store: p.place, reached: make(chan struct{}), resume: make(chan struct{})}, make(chan error, 1)
+	var served atomic.Bool
+	go func() {
+		ended <- backup.Follow(t.Context(), p.standby.Client, slow, backup.FollowOptions{Reached: func(time.Time) { served.Store(true) }})
+	}()
+	eventually(t, "the standby serves", served.Load)
+	p.put("accounts", account{1, "a", "earlier"})
+	p.cut()
+	<-slow.reached
+	p.put("accounts", account{1, "a", "later"})
+	p.follow(p.place, backup.FollowOptions{})
+	p.catchUp()
+	if close(slow.resume); !errors.Is(<-ended, backup.ErrTakenOver) {
+		t.Error("the first follower has not ended as one that was taken over")
+	}
+	p.standby.has("accounts", p.read("accounts"))
+}
+
 func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
 	p := smallPair(t)
 	ctx, s := t.Context(), p.standby

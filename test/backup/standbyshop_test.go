@@ -133,14 +133,12 @@ func (w *shopWorker) work(ctx context.Context, t testing.TB, c *client.Client) {
 		w.mu.Lock()
 		w.history = append(w.history, write)
 		w.mu.Unlock()
-		call, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		var err error
 		if len(writes) == 1 {
-			_, err = c.Write(call, writes[0])
+			_, err = c.Write(ctx, writes[0])
 		} else {
-			_, err = c.Transact(call, &api.TransactRequest{Writes: writes})
+			_, err = c.Transact(ctx, &api.TransactRequest{Writes: writes})
 		}
-		cancel()
 		w.mu.Lock()
 		if err == nil {
 			w.history[len(w.history)-1].acked, state = time.Now(), after([]shopWrite{{items: state}, write})

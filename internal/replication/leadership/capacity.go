@@ -12,6 +12,9 @@ const (
 	noDelay, lateDelay = 5 * time.Millisecond, 10 * time.Millisecond
 	// A lane that refuses requests keeps its queue short by that, so such a tick counts for this much at least.
 	refusingDelay = 2 * lateDelay
+	// A lane that works for the first of these shares of its time tells at least the second delay.
+	// It would soon have that if it were given more, so only a lane that is far behind gives it any.
+	fullShare, fullDelay = 0.85, 9 * time.Millisecond
 
 	// A limit holds for the first of these times after the lane last gave load away. If it does that again soon after, the
 	// next holds twice as long, or four times under load, where each hand-over costs a shard its caches and its leases.
@@ -42,6 +45,8 @@ var Ample = Room{Load: Unlimited}
 type Signs struct {
 	// Delay is how long work has waited for the lane, or its reads for the disk.
 	Delay time.Duration
+	// Working is the share of its time in which it has had work.
+	Working float64
 	// Refusing says that it refuses requests for lack of time.
 	Refusing bool
 	// Sick says that its node is far slower than its peers, and PeerSick that one of those is.
@@ -54,7 +59,8 @@ type Signs struct {
 
 // capacity is what a lane has learnt of how much it can lead.
 type capacity struct {
-	usualDelay time.Duration
+	usualDelay   time.Duration
+	usualWorking float64
 	// limit counts only while limited is set.
 	limit   Load
 	limited bool
@@ -64,6 +70,7 @@ type capacity struct {
 
 func (c *capacity) measure(s Signs, now time.Duration) {
 	delay := min(s.Delay, mostTickDelay)
+	c.usualWorking += (s.Working - c.usualWorking) * delayWeight
 	if s.Refusing {
 		delay = max(delay, refusingDelay)
 	}
@@ -107,10 +114,18 @@ func (c *capacity) lift(now time.Duration) {
 	}
 }
 
+// expectedDelay is what a shard that came to the lane would meet.
+func (c *capacity) expectedDelay() time.Duration {
+	if c.usualWorking >= fullShare {
+		return max(c.usualDelay, fullDelay)
+	}
+	return c.usualDelay
+}
+
 func (c *capacity) room(s Signs) Room {
 	room := Ample
-	if c.usualDelay >= noDelay {
-		room.Delay = c.usualDelay.Truncate(time.Millisecond)
+	if delay := c.expectedDelay(); delay >= noDelay {
+		room.Delay = delay.Truncate(time.Millisecond)
 	}
 	switch {
 	case s.Refusing || s.Sick:

@@ -130,7 +130,7 @@ func (l *Lane) fits(load Load, v Voter) bool {
 
 // awaitReturn counts a tick in which a shard could go to its preferred leader, and reports whether its turn has come.
 func (l *Lane) awaitReturn(s Shard, v Voter) bool {
-	if s.Load > 0 && l.signs.Load >= busyLoad && v.Delay > laterBy*l.usualDelay {
+	if s.Load > 0 && l.signs.Load >= busyLoad && v.Delay > laterBy*l.expectedDelay() {
 		return false
 	}
 	*s.Waited += shard.TickInterval

@@ -25,7 +25,8 @@ type node struct {
 	// It is late beyond the first load, refuses beyond the second, and is slow beyond the third.
 	lateFrom, refusesFrom, slowFrom Load
 	// delay is its least.
-	delay time.Duration
+	delay   time.Duration
+	working float64
 	// As in package liveness, it is sick from most of a second after it turns slow until four after that has ended.
 	wellAt, sickUntil time.Duration
 	room              Room
@@ -60,7 +61,7 @@ func evenly(shards int, load Load) (loads []Load) {
 
 func (c *copyset) signs(i int) Signs {
 	n := c.nodes[i]
-	s := Signs{Delay: n.delay, Replicas: len(c.shards)}
+	s := Signs{Delay: n.delay, Working: n.working, Replicas: len(c.shards)}
 	for _, sh := range c.shards {
 		if sh.leader == i {
 			s.Load, s.Busiest = s.Load+sh.load, max(s.Busiest, sh.load)
@@ -214,6 +215,24 @@ func TestAReturningNodeGetsItsShardsThoughItIsALittleLaterThanTheOthers(t *testi
 	c.lose()
 	if c.run(20 * time.Second); !c.allAtHome() {
 		t.Error("it gets nothing back")
+	}
+}
+
+func TestLanesWithoutSpareTimeDoNotPassShardsRoundAsTheirQueuesComeAndGo(t *testing.T) {
+	c := newCopyset(evenly(30, 300)...)
+	for _, n := range c.nodes {
+		n.working = 0.95
+	}
+	c.run(5 * time.Second)
+	for turn := range 12 {
+		n := c.nodes[turn%3]
+		n.delay = 2 * lateDelay
+		c.run(2 * time.Second)
+		n.delay = 0
+		c.run(3 * time.Second)
+	}
+	if c.moves > 0 {
+		t.Errorf("there were %d hand-overs", c.moves)
 	}
 }
 

@@ -33,7 +33,7 @@ type steering struct {
 // It must precede Tick.
 func (s *Set) Steer(delay time.Duration, refusing bool) leadership.Room {
 	now := s.Lane.Now()
-	signs := leadership.Signs{Delay: delay, Refusing: refusing, Sick: s.Peer(s.Self).Sick, PeerSick: s.PeerSick(), Replicas: len(s.replicas)}
+	signs := leadership.Signs{Delay: delay, Working: s.Lane.Load(), Refusing: refusing, Sick: s.Peer(s.Self).Sick, PeerSick: s.PeerSick(), Replicas: len(s.replicas)}
 	for _, r := range s.awake {
 		if t := r.term; t != nil && !r.closed {
 			t.load.recent.Tick(now)

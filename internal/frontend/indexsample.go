@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/sample"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.IndexSample, error) {
@@ -44,7 +45,7 @@ func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.Inde
 // checkSample refuses a new index that its table's records do not fit. Whatever else is wrong with it is left to
 // the catalog, which knows whether this is a repeated try.
 func (a admin) checkSample(ctx context.Context, b *Backend, create *api.CreateIndex) error {
-	if create == nil || create.RestoredFrom != "" {
+	if create == nil || create.RestoredFrom != "" || !version.Has(b.Host.View().Format, version.IndexSamples) {
 		return nil
 	}
 	table, err := a.currentTable(ctx, b, create.GetName().GetTable())

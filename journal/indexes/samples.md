@@ -3,7 +3,7 @@
 **The problem.** An index made with `--type at=text` over numbers became ready and empty, and then refused every new order: 2,101 checkouts in one trial, with no alarm.
 An index over a path into a list refused six before its build failed.
 
-**The choice.** The node that takes the change reads about 2,000 records through its own gateway, and refuses the index before the catalog hears of it. Nothing is stored, so it works at every data format.
+**The choice.** The node that takes the change reads about 2,000 records through its own gateway, and refuses the index before the catalog hears of it. Nothing is stored. We first took samples at every data format, but `skip_sample` cannot be sent to a node of the last release, and the test of upgrades failed on it. So both begin at format 6.
 
 | Option | Why not |
 |---|---|

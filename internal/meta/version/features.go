@@ -101,6 +101,8 @@ const (
 	FiveCatalogReplicas Feature = Format6
 	// FollowerClocks times source leases by the followers' clocks, and ends the promises of leader leases.
 	FollowerClocks Feature = Format6
+	// IndexSamples holds a new index against a sample of the records, which its maker can then ask to skip.
+	IndexSamples Feature = Format6
 	// LaneRooms has heartbeats say how much each lane can lead.
 	LaneRooms Feature = Format6
 	// LeaseExtensions lets pages go on beside a stalled base shard.

@@ -9,7 +9,7 @@ type cursor struct {
 	reverse bool
 	attempt *attempt
 	// known are rows that a prefetch has read. They come before all that the iterator has to find.
-	known []row
+	known rows
 	// The iterator is bounded to `stretch`, which ends at a hole or at the range's end. `rest` is what follows that hole.
 	stretch, rest keyRange
 
@@ -50,7 +50,7 @@ func (c *cursor) first() bool {
 
 func (c *cursor) next() bool {
 	if len(c.known) > 0 {
-		c.known = c.known[1:]
+		_, c.known = c.known.first()
 		return c.first()
 	}
 	return c.arrive(c.it.next()) || c.first()
@@ -58,14 +58,16 @@ func (c *cursor) next() bool {
 
 func (c *cursor) key() []byte {
 	if len(c.known) > 0 {
-		return c.known[0].key
+		first, _ := c.known.first()
+		return first.key
 	}
 	return c.it.key()
 }
 
 func (c *cursor) value() []byte {
 	if len(c.known) > 0 {
-		return c.known[0].value
+		first, _ := c.known.first()
+		return first.value
 	}
 	return c.it.value()
 }

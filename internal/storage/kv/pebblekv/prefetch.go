@@ -2,7 +2,9 @@ package pebblekv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
@@ -14,8 +16,6 @@ import (
 // A prefetch keeps so many reads at most, and rows of about so many bytes. The rest is made again.
 const maxPrefetchedReads, maxPrefetchedBytes = 64, 256 << 10
 
-const usualPageRows = 84
-
 type prefetch struct {
 	space *space
 	// commits is how many the space had made before any read began.
@@ -23,8 +23,6 @@ type prefetch struct {
 	gets    []row
 	scans   []prefetchedScan
 	bytes   int
-	// free is the unused end of the buffer that the last row was copied to.
-	free []byte
 	// attempt is nil, or during a try the one beside it.
 	attempt *attempt
 	trying  attempt
@@ -36,9 +34,30 @@ type row struct{ key, value []byte }
 type prefetchedScan struct {
 	keyRange
 	reverse bool
-	rows    []row // the first that it visited
-	whole   bool  // the range has no others
+	rows    rows // the first that it visited
+	lastAt  int  // where the last of them begins
+	whole   bool // the range has no others
 }
+
+// rows lie one after another, each behind the lengths of its stored key and its value.
+type rows []byte
+
+const rowHeaderBytes = 8
+
+func (r rows) with(space uint64, key, value []byte) rows {
+	r = binary.LittleEndian.AppendUint32(r, uint32(prefixBytes+len(key)))
+	r = binary.LittleEndian.AppendUint32(r, uint32(len(value)))
+	return append(storedKey(r, space, key), value...)
+}
+
+func (r rows) first() (first row, rest rows) {
+	valueAt := rowHeaderBytes + binary.LittleEndian.Uint32(r)
+	end := valueAt + binary.LittleEndian.Uint32(r[4:])
+	return row{r[rowHeaderBytes:valueAt:valueAt], r[valueAt:end:end]}, r[end:]
+}
+
+// A scan gathers its rows in one of these, so that it allocates only what it keeps.
+var idleRows = sync.Pool{New: func() any { return new(rows) }}
 
 func (s *space) Prefetch() kv.Prefetch { return &prefetch{space: s, commits: s.commits} }
 
@@ -71,36 +90,26 @@ func (p *prefetch) Scan(lo, hi []byte, reverse bool, visit func(key, value []byt
 	if !ok {
 		return
 	}
-	scan := prefetchedScan{keyRange: r, reverse: reverse, whole: true}
+	scan, gathered := prefetchedScan{keyRange: r, reverse: reverse, whole: true}, idleRows.Get().(*rows)
 	merge(&cursor{view: &p.space.view, rest: r, reverse: reverse, attempt: p.attempt}, r, &pending{}, func(key, value []byte) bool {
 		if p.attempt.failed() {
 			return false
 		}
 		if scan.whole = scan.whole && p.hasRoom(); scan.whole {
-			if len(scan.rows) == 1 { // It is no lookup of a unique value, and so probably a page.
-				scan.rows = slices.Grow(scan.rows, usualPageRows)
-			}
-			scan.rows = append(scan.rows, p.keep(key, value))
+			scan.lastAt, *gathered = len(*gathered), gathered.with(p.space.id, key, value)
+			p.bytes += len(*gathered) - scan.lastAt
 		}
 		more := visit(key, value)
 		scan.whole = scan.whole && more
 		return more
 	})
-	if scan.whole || len(scan.rows) > 0 {
+	if !p.attempt.failed() && (scan.whole || len(*gathered) > 0) {
+		scan.rows = slices.Clone(*gathered)
 		p.scans = append(p.scans, scan)
 	}
-}
-
-// keep copies a row. Each buffer is as large as all before it, so that a page's rows take few allocations.
-func (p *prefetch) keep(key, value []byte) row {
-	keyBytes := prefixBytes + len(key)
-	size := keyBytes + len(value)
-	if len(p.free) < size {
-		p.free = make([]byte, max(size, p.bytes))
+	if *gathered = (*gathered)[:0]; cap(*gathered) <= maxIdleBytes {
+		idleRows.Put(gathered)
 	}
-	both := append(storedKey(p.free[:0:size], p.space.id, key), value...)
-	p.free, p.bytes = p.free[size:], p.bytes+size
-	return row{both[:keyBytes:keyBytes], both[keyBytes:]}
 }
 
 func (p *prefetch) Use(f func()) {
@@ -122,7 +131,7 @@ func (p *prefetch) get(key []byte) (value []byte, ok bool) {
 }
 
 // scan returns the first rows that it has of a range, and the part that lies beyond them.
-func (p *prefetch) scan(r keyRange, reverse bool) (first []row, rest keyRange) {
+func (p *prefetch) scan(r keyRange, reverse bool) (first rows, rest keyRange) {
 	if !p.current() {
 		return nil, r
 	}
@@ -132,12 +141,13 @@ func (p *prefetch) scan(r keyRange, reverse bool) (first []row, rest keyRange) {
 	if at < 0 {
 		return nil, r
 	}
-	first = p.scans[at].rows
-	switch {
-	case p.scans[at].whole:
-		return first, keyRange{}
-	case reverse:
-		return first, keyRange{r.lower, first[len(first)-1].key}
+	found := &p.scans[at]
+	if found.whole {
+		return found.rows, keyRange{}
 	}
-	return first, keyRange{append(first[len(first)-1].key, 0), r.upper}
+	last, _ := found.rows[found.lastAt:].first()
+	if reverse {
+		return found.rows, keyRange{r.lower, last.key}
+	}
+	return found.rows, keyRange{append(last.key, 0), r.upper}
 }

@@ -182,8 +182,8 @@ func defaultLanes(cores int) int {
 	return min((4*cores+2)/5, most)
 }
 
-// setProcessors gives the runtime more processors while the data is cold. A third of the node's work is then done off
-// the lanes, and with only a few to spare a read would wait longer for a processor than for the disk. At other times
+// setProcessors gives the runtime more processors while the data is cold. Reads that a lane cannot try are then made off
+// the lanes, and with only a few to spare one would wait longer for a processor than for the disk. At other times
 // they would only bring more of the collector's workers. journal/storage/cold-reads.md has the measurements.
 func setProcessors(cores, lanes int, cold bool) {
 	processors := futex.Threads(cores, lanes)

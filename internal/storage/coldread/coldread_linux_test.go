@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/ledgerline/internal/sys/blocking"
 )
 
 // coldFile makes a file of random bytes, none of which is in the page cache.
@@ -55,6 +57,24 @@ func TestReadsAreRightHoweverMuchOfThemIsCached(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+// Nothing but the try sets the disk to work, and nobody waits for it.
+func TestATryAloneBringsABlockIntoThePageCache(t *testing.T) {
+	f, data := coldFile(t, FS, 1<<20)
+	const at = 300_001
+	got := make([]byte, 9000)
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		switch filled, fetching := blocking.TryReadAt(f.Fd(), got, at); {
+		case filled && bytes.Equal(got, data[at:][:len(got)]):
+			return
+		case filled:
+			t.Fatal("a try has read the wrong bytes")
+		case !fetching:
+			t.Skip("this file system cannot say what is cached")
+		}
+	}
+	t.Error("the block has not come")
 }
 
 // BenchmarkReads has sixteen goroutines read blocks from the disk, and times how long another then waits for a

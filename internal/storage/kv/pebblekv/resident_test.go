@@ -77,6 +77,18 @@ func (l *layers) write(round int, clears bool) {
 	}
 }
 
+// excise leaves Pebble with tables that are only parts of their files, as a compaction may for a deleted range.
+func (l *layers) excise(t *testing.T) {
+	i, value := l.rng.IntN(len(l.got)), l.value()
+	lo, hi := l.key(value), l.key(value)
+	if r, ok := storedRange(uint64(2*i), lo, hi); ok {
+		l.Flush()
+		must(t, l.db.Excise(context.Background(), pebble.KeyRange{Start: r.lower, End: r.upper}))
+		must(t, l.refreshResident())
+		l.want[i].DeleteRange(lo, hi)
+	}
+}
+
 // read returns a random get and scan, and what they must find.
 func (l *layers) read() (space kv.Space, read func(kv.Reader) []string, want []string) {
 	i, value, reverse, limit := l.rng.IntN(len(l.got)), l.value(), l.rng.IntN(2) == 0, 1+l.rng.IntN(50)
@@ -121,11 +133,20 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 					snapshots = append(snapshots, l.got[0].Snapshot())
 				case 2:
 					must(t, l.db.Compact(context.Background(), storedKey(nil, 0, l.value()), storedKey(nil, 2, l.value()), false))
+				case 4, 5:
+					l.excise(t)
 				case 3:
 					filler, key := l.Fill(1), valueKey(2*round)
 					filler.Add(key, key)
 					if filler.Flush(); !bytes.Equal(l.Space(1).Get(key), key) {
 						t.Fatalf("round %d: a filled key is missing", round)
+					}
+				}
+				for n := range 20 {
+					for last := range byte(40) {
+						if key := append(valueKey(n), last); !bytes.Equal(l.got[round%3].Get(key), l.want[round%3].Get(key)) {
+							t.Fatalf("round %d: key %x reads differently", round, key)
+						}
 					}
 				}
 				for range 60 {

@@ -178,6 +178,25 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 	}
 }
 
+// A flush that fills a table cuts a deleted range at the next key, so that the one table ends just where the other begins.
+func TestAKeyAtWhichADeletedRangeIsCutIsFound(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 1 << 20
+	e := uncompacted(t)
+	s := e.Space(1)
+	s.DeleteRange(nil, nil)
+	for n := range maxFlushTableBytes/valueBytes + 2 {
+		s.Set(rowKey(n), make([]byte, valueBytes))
+	}
+	s.Commit()
+	e.Flush()
+	for n := range maxFlushTableBytes/valueBytes + 2 {
+		if s.Get(rowKey(n)) == nil {
+			t.Errorf("row %d is missing", n)
+		}
+	}
+}
+
 // openCounter counts the open tables, and their reads.
 type openCounter struct {
 	vfs.FS

@@ -116,7 +116,7 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 			l := newLayers(t, seed, vfs.NewMem(), func(c *resident.Config) {
 				switch seed {
 				case 4:
-					c.MaxBytes = 32 << 10
+					c.MaxBytes, c.MaxFiles = 32<<10, 8
 				case 5:
 					c.MaxFiles = 6
 				}
@@ -171,7 +171,7 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 			for _, s := range snapshots {
 				s.Close()
 			}
-			if declines := seed%2 == 0 || seed == 5; tried[kv.Read] < 100 || tried[kv.Fetching] < 50 || declines && tried[kv.MustWait] == 0 {
+			if declines := seed%2 == 0; tried[kv.Read] < 100 || tried[kv.Fetching] < 50 || declines && tried[kv.MustWait] == 0 {
 				t.Errorf("the tries ended as %v", tried)
 			}
 		})
@@ -236,7 +236,7 @@ func TestResidentTablesKeepToTheirMemoryAndLetGoOfDeletedFiles(t *testing.T) {
 			t.Errorf("%d tables are open after the engine is closed", open)
 		}
 	})
-	l := newLayers(t, 1, files, func(c *resident.Config) { c.MaxBytes = limit })
+	l := newLayers(t, 1, files, func(c *resident.Config) { c.MaxBytes, c.MaxFiles = limit, 3 })
 	for round := range 40 {
 		l.write(round, false)
 		l.Flush()
@@ -262,8 +262,9 @@ func TestAGetReadsOneBlockAndATryWaitsForNone(t *testing.T) {
 	t.Parallel()
 	const levels, rows = 8, 4000
 	files := &openCounter{FS: vfs.NewMem()}
+	fewFiles := func(c *resident.Config) { c.MaxFiles = 2 }
 	absent := func(vfs.File, []byte, int64) (filled, fetching bool) { return false, true }
-	e, err := open(Config{FS: files, Dir: "data", tryRead: absent}, func(o *pebble.Options) {
+	e, err := open(Config{FS: files, Dir: "data", tryRead: absent, limitResident: fewFiles}, func(o *pebble.Options) {
 		o.DisableAutomaticCompactions, o.DisableTableStats = true, true
 	})
 	must(t, err)
@@ -288,13 +289,14 @@ func TestAGetReadsOneBlockAndATryWaitsForNone(t *testing.T) {
 	if files.reads.Load() != before || e.DiskWait() == waited {
 		t.Fatal("tries have waited for the disk, or do not show that the data is cold")
 	}
+	open := files.open.Load()
 	for n := 0; n < rows; n += 201 {
 		if s.Get(rowKey(n)) == nil {
 			t.Fatalf("row %d is missing", n)
 		}
 	}
-	if made := files.reads.Load() - before; made > rows/201+4 {
-		t.Errorf("%d gets made %d reads", rows/201+1, made)
+	if made := files.reads.Load() - before; made > rows/201+4 || files.open.Load() > open {
+		t.Errorf("%d gets made %d reads, and left %d files open", rows/201+1, made, files.open.Load()-open)
 	}
 }
 

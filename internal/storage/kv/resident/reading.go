@@ -3,6 +3,7 @@ package resident
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,8 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A larger buffer, as for a block with a large value, is not kept for the next reading.
-const maxIdleBytes = 64 << 10
+const (
+	// A larger buffer, as for a block with a large value, is not kept for the next reading.
+	maxIdleBytes = 64 << 10
+	// A reading is declined rather than open more files than this.
+	maxOwnFiles = 4
+)
 
 // A Source fetches blocks in a file's place, and so may refuse to wait for them. Its error ends the read.
 type Source interface {
@@ -26,6 +31,13 @@ type reading struct {
 	source  Source
 	// blocks has one for each level that a scan needs. They outlast the reading, since the next may well want the same.
 	blocks []*openBlock
+	// own are the files that it has had to open.
+	own []ownFile
+}
+
+type ownFile struct {
+	table *table
+	file  vfs.File
 }
 
 // An openBlock is one that has been read.
@@ -46,12 +58,36 @@ func (r *reading) end() {
 	if r.version != nil {
 		r.tables.leave(r.version)
 	}
-	r.tables, r.version, r.source = nil, nil, nil
+	for _, f := range r.own {
+		_ = f.file.Close() // It was only read.
+	}
+	r.tables, r.version, r.source, r.own = nil, nil, nil, slices.Delete(r.own, 0, len(r.own))
 	for _, b := range r.blocks {
 		if max(cap(b.data), cap(b.spare)) > maxIdleBytes {
 			*b = openBlock{}
 		}
 	}
+}
+
+// fileOf returns nil if the reading must be declined. A file that is not kept open may have been deleted since it was listed.
+func (r *reading) fileOf(t *table) vfs.File {
+	if t.file != nil {
+		return t.file
+	}
+	for _, f := range r.own {
+		if f.table == t {
+			return f.file
+		}
+	}
+	if len(r.own) == maxOwnFiles {
+		return nil
+	}
+	file, err := r.tables.cfg.FS.Open(t.path, vfs.RandomReadsOption)
+	if err != nil {
+		return nil
+	}
+	r.own = append(r.own, ownFile{t, file})
+	return file
 }
 
 func (r *reading) block(i int) *openBlock {
@@ -65,7 +101,11 @@ func (r *reading) block(i int) *openBlock {
 func (r *reading) open(b *openBlock, t *table, place int) error {
 	if b.table != t || b.place != place {
 		b.table = nil
-		if err := b.read(t, t.handle(place), r.source); err != nil {
+		file := r.fileOf(t)
+		if file == nil {
+			return ErrNotResident
+		}
+		if err := b.read(t, file, t.handle(place), r.source); err != nil {
 			return err
 		}
 		r.tables.reads.Add(1)

@@ -43,8 +43,11 @@ type Config struct {
 	Dir string
 	// Property names the block property that a scan's filter is shown.
 	Property string
-	// The lowest tables are left out once the others take so much memory, or so many files.
+	// Check, unless nil, may refuse a file before it becomes resident.
+	Check func(path string, file vfs.File) error
+	// The lowest tables are left out once the others take so much memory.
 	MaxBytes int64
+	// The lowest tables are opened for each read once so many others are open.
 	MaxFiles int
 }
 
@@ -62,11 +65,15 @@ type Tables struct {
 
 // A file is shared by the versions that list it. The last of them closes it.
 type file struct {
-	// table is nil unless the file is open. If that has failed, Pebble is left to find out why.
-	table            *table
-	failed, filtered bool
-	versions         atomic.Int32
+	// table is nil unless the file has been read. If that has failed, Pebble is left to find out why.
+	table    *table
+	share    share
+	failed   bool
+	versions atomic.Int32
 }
+
+// A share is what is kept of a table.
+type share struct{ index, filter, open bool }
 
 // A version is the database's tables at one moment.
 type version struct {
@@ -193,24 +200,27 @@ type budget struct {
 // indexBytes is about what a table takes without its filter.
 func indexBytes(t *pebble.SSTableInfo) int64 { return tableOverhead + int64(t.Size/256) }
 
-// fileOf returns the current version's file, unless that is nil, or is to be opened, closed, or opened again with or without its filter.
+// fileOf returns the current version's file, unless that is nil, or the budget now gives it more or less than it has.
 func (ts *Tables) fileOf(number uint64, f *file, b *budget) *file {
-	room, filtered := b.bytes > 0 && b.files > 0, b.bytes > b.forIndexes
+	want := share{index: b.bytes > 0, filter: b.bytes > b.forIndexes, open: b.bytes > 0 && b.files > 0}
 	switch {
-	case f != nil && (f.failed || f.table == nil && !room || f.table != nil && room && f.filtered == filtered):
-	case !room:
+	case f != nil && (f.failed || f.share == want):
+	case !want.index:
 		f = &file{}
 	case time.Now().After(b.until):
 		f, b.hurried = cmp.Or(f, &file{}), true
 	default:
-		t, err := openTable(ts.cfg.FS, ts.path(number), ts.cfg.Property, filtered)
-		f = &file{table: t, failed: err != nil, filtered: filtered}
+		t, err := openTable(&ts.cfg, ts.path(number), want)
+		f = &file{table: t, share: want, failed: err != nil}
 		if t != nil {
 			ts.bytes.Add(t.bytes)
 		}
 	}
 	if f.table != nil {
-		b.bytes, b.files = b.bytes-f.table.bytes, b.files-1
+		b.bytes -= f.table.bytes
+	}
+	if f.table != nil && f.share.open {
+		b.files--
 	}
 	return f
 }
@@ -275,7 +285,7 @@ func (ts *Tables) leave(v *version) {
 	for _, f := range v.files {
 		if f.versions.Add(-1) == 0 && f.table != nil {
 			ts.bytes.Add(-f.table.bytes)
-			_ = f.table.file.Close() // It was only read.
+			f.table.close()
 		}
 	}
 }

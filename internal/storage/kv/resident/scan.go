@@ -73,7 +73,7 @@ func (s *Scanner) findLevels() bool {
 		parts := l[:min(len(l), maxScannedTables+1)].within(lower, upper)
 		declined := func(p part) bool {
 			t := p.table
-			if t == nil {
+			if t == nil || s.fileOf(t) == nil { // Once it has begun, it is too late to decline.
 				return true
 			}
 			c := t.clearingAfter(lower)

@@ -24,7 +24,7 @@ var filterPolicy = bloom.FilterPolicy(10)
 // tableOverhead is about what a table takes besides its index and its filter, with its open file.
 const tableOverhead = 1 << 10
 
-// A table is an open file, with all that it takes to find a key's block. It never changes.
+// A table is all that it takes to find a key's block in a file. It never changes.
 // The collector has only a few objects to visit for each.
 type table struct {
 	// filter is nil if the table has none, or there is no room for it.
@@ -40,6 +40,7 @@ type table struct {
 	// bytes is how much memory all this takes.
 	bytes int64
 
+	// file is nil if there are too many to keep this one open.
 	file     vfs.File
 	path     string
 	checksum block.ChecksumType
@@ -127,18 +128,34 @@ func (t *table) weigh() {
 	t.bytes = int64(size)
 }
 
-// openTable reads a table's index, filter and deleted ranges. The lists are the block property of the given name.
-func openTable(files vfs.FS, path, property string, filtered bool) (*table, error) {
-	file, err := files.Open(path, vfs.RandomReadsOption)
+// openTable reads a table's index, filter and deleted ranges.
+func openTable(cfg *Config, path string, keep share) (*table, error) {
+	file, err := cfg.FS.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
 	t := &table{file: file, path: path}
-	if err := t.load(property, filtered); err != nil {
-		return nil, errors.Join(err, file.Close())
+	if cfg.Check != nil {
+		err = cfg.Check(path, file)
+	}
+	if err == nil {
+		err = t.load(cfg.Property, keep.filter)
+	}
+	if err != nil || !keep.open {
+		t.close()
+		t.file = nil
+	}
+	if err != nil {
+		return nil, err
 	}
 	t.weigh()
 	return t, nil
+}
+
+func (t *table) close() {
+	if t.file != nil {
+		_ = t.file.Close() // It was only read.
+	}
 }
 
 // lent is a file that its borrower cannot close.
@@ -168,7 +185,7 @@ func (t *table) load(property string, filtered bool) error {
 	var b buffer
 	for _, filter := range layout.Filter {
 		if filtered && filter.Name == "fullfilter."+filterPolicy.Name() {
-			if err := b.read(t, filter.Handle, nil); err != nil {
+			if err := b.read(t, t.file, filter.Handle, nil); err != nil {
 				return err
 			}
 			t.filter = bytes.Clone(b.data)
@@ -177,7 +194,7 @@ func (t *table) load(property string, filtered bool) error {
 	listID := reader.UserProperties[property] // Its first byte stands for the property in the index.
 	t.listed, t.blocks = listID != "", make([]blockEntry, 0, len(layout.Data))
 	for _, part := range layout.Index {
-		if err := b.read(t, part, nil); err != nil {
+		if err := b.read(t, t.file, part, nil); err != nil {
 			return err
 		}
 		if err := t.addIndex(b.data, listID); err != nil {
@@ -239,12 +256,12 @@ func (t *table) loadCleared(reader *sstable.Reader) error {
 type buffer struct{ data, spare []byte }
 
 // read fetches a block, checks it and decompresses it. A nil source waits for the file.
-func (b *buffer) read(t *table, at block.Handle, source Source) (err error) {
+func (b *buffer) read(t *table, file vfs.File, at block.Handle, source Source) (err error) {
 	stored := resized(b.spare, int(at.Length+block.TrailerLen))
 	if b.spare = stored; source != nil {
-		err = source.ReadBlock(t.file, stored, int64(at.Offset))
+		err = source.ReadBlock(file, stored, int64(at.Offset))
 	} else {
-		_, err = t.file.ReadAt(stored, int64(at.Offset))
+		_, err = file.ReadAt(stored, int64(at.Offset))
 	}
 	if err != nil {
 		return err

@@ -43,8 +43,8 @@ def report(results: Path) -> None:
     for path in results.glob("n*.jsonl"):
         for key, n in rates(path, *window).items():
             match key.split("."):
-                case [lane, group, kind]:
-                    lanes[f"{path.stem}.{lane}"][group][kind] += n
+                case [number, group, kind]:
+                    lanes[f"{path.stem}.{number}"][group][kind] += n
                     all_lanes[group][kind] += n
                     served[path.stem] += n if group == "clients" else 0
                 case _:
@@ -54,7 +54,9 @@ def report(results: Path) -> None:
     errors = sum(op["errors"] for op in ops.values())
     idle = sum(n < served.total() / len(served) / 20 for n in served.values())
     print(f"{results}: {run['nodes']} nodes of {run['lanes']} lanes, {rate:.0f} a second")
-    print(f"  wrong {bench['wrong_answers']}, errors {errors}, visible in {bench['max_visible_ms']} ms; p50/p99 {waits}")
+    print(
+        f"  wrong {bench['wrong_answers']}, errors {errors}, visible in {bench['max_visible_ms']} ms; p50/p99 {waits}"
+    )
     print(
         f"  each operation: {packets / rate:.2f} packets ({clients['packets'] / rate:.2f} from clients),"
         f" {all_lanes['out'].total() / rate:.2f} messages between nodes, {nodes['syncs'] / rate:.2f} syncs,"

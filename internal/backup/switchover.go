@@ -28,11 +28,17 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, options Option
 	if err == nil {
 		err = demote(view, "")
 	}
+	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return time.Time{}, err
+	}
+	unfinished := func(err error) (time.Time, error) {
+		return time.Time{}, fmt.Errorf("%w\nThe cluster may take no writes. Run this again to go on, or `ledgerline promote` there to take writes again", err)
+	}
 	if err == nil {
 		view, err = readCatalog(ctx, c)
 	}
 	if err != nil {
-		return time.Time{}, err
+		return unfinished(err)
 	}
 	b.demotedUs, b.stale = view.Role().GetDemotion().GetSinceUs(), true
 	if b.demotedUs == 0 {
@@ -45,7 +51,7 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, options Option
 		err = demote(view, s.String())
 	}
 	if err != nil {
-		return time.Time{}, fmt.Errorf("%w\nThe cluster takes no writes. Run this again to go on, or `ledgerline promote` there to take writes again", err)
+		return unfinished(err)
 	}
 	cut := time.UnixMicro(b.manifest.ThroughUs).UTC()
 	if err := b.Release(ctx); err != nil {
@@ -91,7 +97,10 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 		promote.Epoch--
 	case following == nil:
 	case options.WithoutBackup:
-		if err := checkWhole(view); err != nil && !options.AcceptPartialCut {
+		if options.AcceptPartialCut {
+			break
+		}
+		if err := checkWhole(ctx, c, view); err != nil {
 			return Promoted{}, fmt.Errorf("%w; promote it with the backup, or add --accept-partial-cut", err)
 		}
 	default:
@@ -118,13 +127,24 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 }
 
 // checkWhole is for a standby whose backup cannot be read.
-func checkWhole(view *topology.View) error {
-	if following := view.Role().Following; following.ApplyingUs != 0 {
+func checkWhole(ctx context.Context, c *client.Client, view *topology.View) error {
+	following := view.Role().Following
+	if following.ApplyingUs != 0 {
 		return fmt.Errorf("the standby may have only a part of the changes up to %s, and so parts of transactions", archive.Moment(following.ApplyingUs))
 	}
+	tokens, err := loadTokens(ctx, c, following.Follower)
+	if err != nil {
+		return err
+	}
 	for _, t := range view.Tables() {
+		if t.Standby == nil || t.Dropping {
+			continue
+		}
+		if err := tokens.check(ctx, c, t.Id, 0); err != nil {
+			return fmt.Errorf("table %s: %w", t.Name, err)
+		}
 		for _, x := range t.Indexes {
-			if t.Standby != nil && x.Definition.Unique && topology.IndexNamed(t, x.Name) == x && x.State != api.Index_READY {
+			if x.Definition.Unique && topology.IndexNamed(t, x.Name) == x && x.State != api.Index_READY {
 				return fmt.Errorf("the unique index %s/%s is not ready", t.Name, x.Name)
 			}
 		}

@@ -1,16 +1,17 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
-	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/replication/trust"
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // renewInterval is how soon a snapshot of the volume stops fitting. Until then only the log's deadlines give away a restore
@@ -31,23 +32,15 @@ func (n *node) openFingerprint() error {
 	return nil
 }
 
-// judgeLog settles whether the directory is a copy, by what only its open log can show.
-// Files that were rewritten have lost nothing if the marker vouches for them, as after a crash and a chown.
-func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
-	dir, lastRun := n.dataDir.LogDir(), host.LastRun(logs)
-	vouched, mayGoBack := n.marker.Vouches(lastRun, logs.FoundEnd()), n.dataDir.Format < version.Format4
-	stale := mayGoBack && lastRun != 0 && !vouched && !fingerprint.SpeaksFor(dir, lastRun)
+// judgeLog stores whether the directory is a copy, which may show only once its log is open.
+func (n *node) judgeLog(logs *raftlog.Store, rewritten bool, place *wire.CatalogReply) (err error) {
+	dir := trust.Directory{Unproven: n.fingerprint.Unproven(), Rewritten: rewritten}
 	switch {
-	case stale, rewritten && !vouched:
+	case trust.Gather(dir, n.marker, logs, new(topology.View).Apply(place.Delta), place.Node).ShowsCopy():
 		err = n.withRoom(func() error { return n.fingerprint.SetOrigin(fingerprint.Copied) })
-	case n.fingerprint.Unproven():
-		if vouched {
-			n.fingerprint.Prove()
-		}
+	case dir.Unproven:
+		n.fingerprint.Prove()
 		err = n.withRoom(n.fingerprint.Renew)
-	}
-	if run := n.transport.Identity().Run; err == nil && mayGoBack { // This run may end before the log names it.
-		err = n.withRoom(func() error { return fingerprint.NoteRuns(dir, cmp.Or(lastRun, run), run) })
 	}
 	if err != nil {
 		return err
@@ -60,8 +53,8 @@ func (n *node) judgeLog(logs *raftlog.Store, rewritten bool) (err error) {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a copy looks like the node's own disk; " +
 			"the directory therefore counts as a copy after each reboot")
 	}
-	if n.beforeFormat6() { // The last release would look for a watermark in the segment that is noted, which a copy lacks.
-		return fingerprint.ForgetSegment(dir)
+	if n.keepsOldLog() { // The last release would look for a watermark in the segment that is noted, which a copy lacks.
+		return fingerprint.ForgetSegment(n.dataDir.LogDir())
 	}
 	return nil
 }
@@ -77,7 +70,8 @@ func (n *node) noteOriginal() {
 	}
 }
 
-func (n *node) beforeFormat6() bool { return n.savedFormat.Load() < version.Format6 }
+// keepsOldLog reports whether the node may still go back to the last release, which must find the log as it expects.
+func (n *node) keepsOldLog() bool { return version.Lacks(n.savedFormat.Load(), version.TwoEndSlots) }
 
 // logClock returns the clock for the log's deadlines, or nil if the log can have none.
 func (n *node) logClock() func() time.Time {
@@ -114,7 +108,7 @@ func (n *node) guardAgainstRestores(logs *raftlog.Store, dated bool) {
 
 // noteSegment also leaves what the last release would look for, while the node can still go back to that.
 func (n *node) noteSegment(path string) error {
-	if n.beforeFormat6() {
+	if n.keepsOldLog() {
 		if err := fingerprint.Watermark(path); err != nil {
 			return err
 		}

@@ -289,7 +289,7 @@ func TestAStandbyHandsOverUniqueValues(t *testing.T) {
 	for id := 10; id < 150; id++ {
 		p.put("accounts", account{id, fmt.Sprint(id, "@accounts"), ""})
 	}
-	p.follow(p.place, backup.FollowOptions{MemoryBytes: 16 << 10})
+	p.follow(p.place, backup.FollowOptions{})
 	p.catchUp()
 	build := func() api.BuildID { return p.standby.view().TableNamed("accounts").Indexes[0].Build }
 	first := build()
@@ -317,6 +317,46 @@ func TestAStandbyHandsOverUniqueValues(t *testing.T) {
 	p.standby.has("accounts", p.read("accounts"))
 	if _, err = p.standby.Table("accounts").Put(t.Context(), account{999, "new", ""}); !errors.Is(err, client.ErrDuplicate) {
 		t.Errorf("a second owner got %v", err)
+	}
+}
+
+// reads counts how often each file of changes is read.
+type reads struct {
+	store.Store
+	files, calls atomic.Int64
+	seen         sync.Map
+}
+
+func (r *reads) Get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/changes-") {
+		r.calls.Add(1)
+		if _, again := r.seen.LoadOrStore(name, true); !again {
+			r.files.Add(1)
+		}
+	}
+	return r.Store.Get(ctx, name)
+}
+
+func TestAStandbyReadsALongBacklogOnce(t *testing.T) {
+	p := smallPair(t)
+	options := backup.FollowOptions{MemoryBytes: 32 << 10}
+	stop := p.follow(p.place, options)
+	p.catchUp()
+	p.check(stop())
+	build := p.standby.view().TableNamed("accounts").Indexes[0].Build
+	for range 30 {
+		p.rotate(0, 10)
+		p.cut()
+	}
+	counted := &reads{Store: p.place}
+	p.follow(counted, options)
+	p.catchUp()
+	p.standby.has("accounts", p.read("accounts"))
+	if files, calls := counted.files.Load(), counted.calls.Load(); files < 30 || calls > 2*files {
+		t.Errorf("it read %d files %d times", files, calls)
+	}
+	if p.standby.view().TableNamed("accounts").Indexes[0].Build != build {
+		t.Error("the index was built again")
 	}
 }
 
@@ -361,6 +401,33 @@ func TestAPromotionEndsACutThatTheFollowerLeftInPart(t *testing.T) {
 	}
 	s.has("accounts", p.read("accounts"))
 	s.has("others", p.read("others"))
+}
+
+func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
+	p := smallPair(t)
+	ctx, s := t.Context(), p.standby
+	stop := p.follow(p.place, backup.FollowOptions{})
+	p.catchUp()
+	putBack := s.copyDisks()
+	p.put("accounts", account{1, "a", "lost on the standby"})
+	p.catchUp()
+	p.check(stop())
+	step := &api.StandbyStep{Follower: s.view().Role().Following.Follower}
+	tokens, err := s.StepStandby(ctx, step)
+	p.check(err)
+
+	t.Log("The shards go back, and the catalog is as if it came from a later copy.")
+	putBack()
+	step.CutUs, step.Tokens = p.backup.Manifest().ThroughUs, tokens
+	eventually(t, "the catalog is up", func() bool {
+		_, err := s.StepStandby(ctx, step)
+		return err == nil
+	})
+	_, err = p.promote(backup.PromoteOptions{WithoutBackup: true})
+	s.refused(err, "has lost writes")
+	_, err = p.promote(backup.PromoteOptions{})
+	s.check(err)
+	s.has("accounts", p.read("accounts"))
 }
 
 func TestADemotionCanBeUndone(t *testing.T) {

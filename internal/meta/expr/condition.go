@@ -51,7 +51,7 @@ func (e *Evaluator) holds(c *api.Condition) bool {
 	}
 	first := c.Operands[0]
 	subject := first
-	if first.Op == api.Operand_OR_ELSE && e.hasFormat6() { // AbsentAsNull puts that round the path, for some operators.
+	if first.Op == api.Operand_OR_ELSE && e.mayUse(version.OnePathSyntax) { // AbsentAsNull puts that round the path, for some operators.
 		subject = first.Operands[0]
 	}
 	if subject.Op != api.Operand_PATH {
@@ -81,12 +81,12 @@ func (e *Evaluator) holdsShort(c *api.Condition) bool {
 }
 
 // shortValues appends what the record has at the field of a short comparison, which ParsePath reads as it does any other.
-// Before data format 6, a field that is really called "a[0]" came first, and at format 3 there was no other reading.
+// Before data format 6, a field that is really called "a[0]" came first.
 func (e *Evaluator) shortValues(dst []record.Value, field string) []record.Value {
-	if !strings.Contains(field, "[") || version.Behind(e.Format) {
+	if !strings.Contains(field, "[") {
 		return e.dottedValues(dst, field)
 	}
-	if !e.hasFormat6() {
+	if !e.mayUse(version.OnePathSyntax) {
 		if named := e.dottedValues(dst, field); len(named) > len(dst) {
 			return named
 		}

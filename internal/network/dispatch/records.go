@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
@@ -136,14 +135,16 @@ func (q *query) locate(view *topology.View) (target, error) {
 	value, err := compiled.Value(req.Match)
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
-	// Before data format 4, a relay takes no query that has tokens.
-	if !index.Definition.Unique && !req.Total && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
+	if !index.Definition.Unique && !req.Total {
 		bucket = d.relays.draw(q.valueID, view, index.Ranges, value)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.
 		return target{shard: schema.BucketShard(index.Ranges, value, 0)}, err
 	}
 	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
+	if bucket > 0 && view.Size() > len(index.Ranges) {
+		found.pick = followerOf(view.Shard(found.shard)) // In so large a cluster, many of the nodes that follow lead nothing.
+	}
 	if index.Definition.Unique && index.Definition.CheckOnRead && view.Size() > len(index.Ranges) {
 		// Most nodes lead none of this index, and a follower reads the record just as a leader would. So they take their share. By
 		// the value, so that each caches a third; the hash's high bits chose the shard.

@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/escrow"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -67,7 +66,7 @@ func (h *Host) Escrow(ctx context.Context) {
 func (c *control) beginEscrow(collected func()) {
 	d, cfg := &c.escrows, &c.host.cfg
 	// A run that has not proved its own disk has no proof to hand on. It leaves the ticket that it found.
-	if d.unproven.Load() || d.receipts != nil || version.Behind(c.View().Format) {
+	if d.unproven.Load() || d.receipts != nil {
 		collected()
 		return
 	}
@@ -144,14 +143,9 @@ func (c *control) logTicket() {
 
 // beginClaim follows a ticket that the log has. The replicas are opened as current, and hear nothing until that is shown.
 func (c *control) beginClaim(found *wire.NodeMeta) {
-	cfg := &c.host.cfg
-	if cfg.Origin != fingerprint.Own || c.host.logsMayBeMissing() {
-		c.meta.Incarnation = cfg.Run // The marker alone no longer vouches, since the escrow may go to another disk.
-		return
-	}
-	c.escrows.claim = escrow.NewClaim(found.Ticket, cfg.Run, c.vouched)
+	c.escrows.claim = escrow.NewClaim(found.Ticket, c.host.cfg.Run, c.verdict.SameBoot)
 	c.escrows.unproven.Store(true)
-	c.meta.Incarnation, c.meta.Ticket = found.Incarnation, c.escrows.claim.Ticket
+	c.meta.Ticket = c.escrows.claim.Ticket
 	c.meta.BoundTo, c.meta.BoundAt = c.inherited, found.BoundAt // This run may end at once.
 }
 
@@ -202,7 +196,7 @@ func (c *control) notePlannedStop(node api.NodeID, peer liveness.Peer) bool {
 	if !peer.Heard {
 		return stored
 	}
-	if peer.Escrowed != stored && !version.Lacks(c.View().Format, version.Format5) {
+	if peer.Escrowed != stored && version.Has(c.View().Format, version.StoredPlannedStops) {
 		ended := func(other api.NodeID) bool { return other == node || c.View().Node(other) == nil }
 		if c.meta.PlannedStops = slices.DeleteFunc(c.meta.PlannedStops, ended); peer.Escrowed {
 			c.meta.PlannedStops = append(c.meta.PlannedStops, node)
@@ -243,7 +237,7 @@ func (c *control) hearEscrow(from api.NodeID, step *wire.EscrowStep) {
 	}
 	switch {
 	case told == nil:
-	case step.Kind == wire.EscrowStep_TAKE && (d.stopping || version.Behind(c.View().Format)):
+	case step.Kind == wire.EscrowStep_TAKE && d.stopping:
 		c.tellEscrow(from, wire.EscrowStep_TAKEN, &wire.Escrow{Run: told.Run})
 	case step.Kind == wire.EscrowStep_TAKE:
 		book.Forget(func(node api.NodeID) bool { return c.View().Node(node) == nil })

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -79,9 +78,6 @@ type rest struct {
 }
 
 func (s *Set) idleInterval() time.Duration {
-	if version.Behind(s.View().Format) {
-		return idleHeartbeat // The last release's followers wait for no longer, whatever a heartbeat says.
-	}
 	needed := time.Duration(1+len(s.replicas)/visitsPerSecond) * idleHeartbeat
 	return min(max(needed, s.IdleInterval), maxIdleInterval)
 }
@@ -295,7 +291,7 @@ func (r *replica) idle(now time.Duration) bool {
 	switch {
 	case r.raft.Fast() || r.raft.HasReady() || r.applied.Index != r.log.LastIndex() || len(r.syncing) > 0 || r.open() > 0:
 		return false
-	case r.shard == api.CatalogShard || !r.level || !r.recoveryIdle() || !r.incoming.Idle() || !r.hasher.Idle():
+	case r.shard == api.CatalogShard || !r.level || !r.recoveryIdle() || !r.incoming.Idle() || !r.checksums.hasher.Idle():
 		return false
 	case r.term != nil:
 		return r.term.idle(now)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/replication/trust"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
@@ -80,16 +81,21 @@ func newRig(t *testing.T, plan *api.Shard) *rig {
 
 // rigOf makes any member of any shard, on some node.
 func rigOf(t *testing.T, plan *api.Shard, member *api.Member, node api.NodeID) *rig {
+	return rigAt(t, 0, plan, member, node)
+}
+
+// rigAt is rigOf in a cluster of some data format. Format 0 has every feature.
+func rigAt(t *testing.T, format uint32, plan *api.Shard, member *api.Member, node api.NodeID) *rig {
 	store, err := raftlog.Open(raftlog.Config{FS: vfs.NewMem(), Dir: "log"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: plan.Version, Shards: []*api.Shard{plan}})}}
+	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: plan.Version, Format: format, Shards: []*api.Shard{plan}})}}
 	lane := new(sched.Loop).NewLane(1, nil, noOwner{})
 	lane.Clock = stoppedClock{}
 	s := NewSet(Site{
-		Node: g.node, Self: node, Run: rigIncarnation + 1, Incarnation: rigIncarnation, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),
+		Node: g.node, Self: node, Run: rigIncarnation + 1, Start: trust.Verdict{Incarnation: rigIncarnation}, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),
 		Open: func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return blank{} },
 		Log:  slog.New(slog.DiscardHandler), Counters: &Counters{}, Terms: &Terms{},
 		KeepDamagedFiles: func() { g.keptFiles = true }, Fatal: func(err error) { t.Fatal(err) },

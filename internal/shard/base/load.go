@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -120,7 +121,7 @@ func (ld *loader) begin(g *loading, finish func()) {
 	}
 	t := &loadTable{
 		LoadRequest: op, shard: l.id, prepared: l.prepared, firstHash: l.firstHash, lastHash: l.lastHash, lastKey: l.state.LastKey, within: g.keys,
-		patchBytes: l.options.PatchBytes, asRows: !l.hasFormat6(), command: &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline},
+		patchBytes: l.options.PatchBytes, asRows: !l.mayUse(version.TableLoads), command: &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline},
 	}
 	if t.version = l.nextLSN(); len(ld.running) > 0 {
 		t.version = ld.running[len(ld.running)-1].table.version + 1

@@ -83,7 +83,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				cores = min(cores, len(cpus))
 			}
 			cfg.Cores, cfg.Lanes = cores, cmp.Or(cfg.Lanes, defaultLanes(cores))
-			cfg.ColdChanged = func(cold bool) { setProcessors(cores, cfg.Lanes, cold) }
+			cfg.ThreadsWait = func(waiting bool) { setProcessors(cores, cfg.Lanes, waiting) }
 			tuneRuntime(cmd.Context(), cores, cfg)
 			err := node.Run(cmd.Context(), cfg)
 			restartToRepair(cmd.Context(), cfg.Log, err, began)
@@ -182,12 +182,12 @@ func defaultLanes(cores int) int {
 	return min((4*cores+2)/5, most)
 }
 
-// setProcessors gives the runtime more processors while the data is cold. Reads that a lane cannot try are then made off
-// the lanes, and with only a few to spare one would wait longer for a processor than for the disk. At other times
+// setProcessors gives the runtime more processors while many reads cannot be tried on a lane, and keep threads
+// waiting for the disk. With only a few to spare such a read would wait longer for a processor than for the disk. At other times
 // they would only bring more of the collector's workers. journal/storage/cold-reads.md has the measurements.
-func setProcessors(cores, lanes int, cold bool) {
+func setProcessors(cores, lanes int, threadsWait bool) {
 	processors := futex.Threads(cores, lanes)
-	if cold {
+	if threadsWait {
 		processors += cores
 	}
 	runtime.GOMAXPROCS(processors)

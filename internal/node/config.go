@@ -87,8 +87,8 @@ type Config struct {
 	Log *slog.Logger
 	// Fatal is told when the disk fails, is full or is corrupt. It must not return.
 	Fatal func(error)
-	// ColdChanged, unless nil, is told when reads begin to wait for the disk, and when they no longer do.
-	ColdChanged func(cold bool)
+	// ThreadsWait, unless nil, is told when reads begin to keep threads waiting for the disk, and when they no longer do.
+	ThreadsWait func(bool)
 }
 
 func (c *Config) check() error {

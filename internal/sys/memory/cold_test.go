@@ -8,7 +8,7 @@ import (
 
 func TestTheDataIsColdOnlyWhileReadsWaitLongForTheDiskItself(t *testing.T) {
 	var changes []bool
-	disk := Disk{Changed: func(cold bool) { changes = append(changes, cold) }}
+	disk := Disk{ThreadsWait: func(waiting bool) { changes = append(changes, waiting) }}
 	var total reads
 	now := time.Now()
 	for _, step := range []struct {
@@ -17,13 +17,16 @@ func TestTheDataIsColdOnlyWhileReadsWaitLongForTheDiskItself(t *testing.T) {
 		more reads
 		cold bool
 	}{
-		{"a few pages are dropped", time.Second, reads{4 * coldBlocks, coldWait / 10}, false},
-		{"reads wait for a CPU", time.Second, reads{0, 2 * coldWait}, false},
-		{"reads wait for the disk", time.Second, reads{coldBlocks, coldWait}, true},
+		{"a few pages are dropped", time.Second, reads{4 * coldBlocks, coldWait / 10, 0}, false},
+		{"reads wait for a CPU", time.Second, reads{0, 2 * coldWait, 0}, false},
+		{"reads wait for the disk", time.Second, reads{coldBlocks, coldWait, 0}, true},
+		{"tries are put off", time.Second, reads{coldBlocks, 2 * threadsWait, 2 * threadsWait}, true},
+		{"a long quiet", coldFor, reads{}, false},
+		{"threads wait for the disk", time.Second, reads{coldBlocks, threadsWait, 0}, true},
 		{"a quiet second", time.Second, reads{}, true},
 		{"a long quiet", coldFor, reads{}, false},
 	} {
-		now, total = now.Add(step.gap), reads{total.blocks + step.more.blocks, total.waited + step.more.waited}
+		now, total = now.Add(step.gap), reads{total.blocks + step.more.blocks, total.waited + step.more.waited, total.putOff + step.more.putOff}
 		if disk.note(now, total); disk.Cold() != step.cold {
 			t.Errorf("after %s, cold is %v", step.what, disk.Cold())
 		}

@@ -88,6 +88,7 @@ type Engine struct {
 	flushedBytes atomic.Uint64
 	stalls       atomic.Uint64
 	waited       atomic.Int64
+	failedTries  atomic.Int64
 	damage       []error
 	// noteDamage keeps two who meet damage at once from spoiling each other's note.
 	noteDamage  sync.Once

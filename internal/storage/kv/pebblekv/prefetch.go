@@ -67,7 +67,7 @@ func (p *prefetch) Try(read func(kv.Reader)) kv.Outcome {
 	outcome := p.attempt.outcome
 	if p.attempt = nil; outcome != kv.Read {
 		*p = prefetch{space: p.space, commits: p.commits}
-		p.space.engine.waited.Add(int64(putOffWait))
+		p.space.engine.failedTries.Add(1)
 	}
 	return outcome
 }

@@ -280,13 +280,13 @@ func TestAGetReadsOneBlockAndATryWaitsForNone(t *testing.T) {
 	for more := true; more; more, err = e.resident.Refresh(e.db) {
 		must(t, err)
 	}
-	before, waited := files.reads.Load(), e.DiskWait()
+	before := files.reads.Load()
 	for n := 0; n < rows; n += 201 {
 		if outcome := s.Prefetch().Try(func(r kv.Reader) { r.Get(rowKey(n)) }); outcome != kv.Fetching {
 			t.Fatalf("the try of row %d ended as %d", n, outcome)
 		}
 	}
-	if files.reads.Load() != before || e.DiskWait() == waited {
+	if _, putOff := e.DiskWait(); files.reads.Load() != before || putOff == 0 {
 		t.Fatal("tries have waited for the disk, or do not show that the data is cold")
 	}
 	open := files.open.Load()

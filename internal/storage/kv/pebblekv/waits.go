@@ -11,8 +11,11 @@ import (
 // The page cache answers a read sooner than this, and no disk does.
 const cachedRead = 30 * time.Microsecond
 
-// DiskWait returns how long reads have waited for the disk, all together.
-func (e *Engine) DiskWait() time.Duration { return time.Duration(e.waited.Load()) }
+// DiskWait returns how long reads have waited for the disk, all together, and how much of that stands for tries that were put off.
+func (e *Engine) DiskWait() (all, putOff time.Duration) {
+	putOff = time.Duration(e.failedTries.Load()) * putOffWait
+	return time.Duration(e.waited.Load()) + putOff, putOff
+}
 
 // timedFS adds up the time of slow reads, but for those of compactions and long scans.
 type timedFS struct {

@@ -24,8 +24,9 @@ func TestAReadThatWaitsForTheDiskIsCounted(t *testing.T) {
 	s.Set([]byte("key"), []byte("value"))
 	s.Commit()
 	e.Flush()
-	before := e.DiskWait()
-	if s.Get([]byte("key")); e.DiskWait()-before < time.Millisecond {
-		t.Errorf("the read waited %v", e.DiskWait()-before)
+	before, _ := e.DiskWait()
+	s.Get([]byte("key"))
+	if after, _ := e.DiskWait(); after-before < time.Millisecond {
+		t.Errorf("the read waited %v", after-before)
 	}
 }

@@ -51,6 +51,8 @@ Less garbage does not make collections rarer either, until the room reaches its 
   [An early trial](lookups-first.md) of this gained nothing, but collections then came every 3 s, and even one spike in that time is within the p99.
 - The room is now planned for 40 s, so that 30 fit. A node under a middling load therefore takes a third more of it. The bound of a third of its memory stands.
 
+Three nodes at 10,000 operations a second collected within 30 ms of each other, every 30 s. **What that gains at the p99 has not been measured,** nor has the end of a turn below.
+
 To have a node announce its collection would waste no room, and would suit uneven loads. It needs a message that reaches every node, so we tried the clock first.
 
 ## The end of a turn

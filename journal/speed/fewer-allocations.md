@@ -47,3 +47,8 @@ for the host for 12 to 24% of the time that they used, and longer in two of the 
 | 150,000 | 112, 109, 112 | 110, 105, 107 | refused, 165, refused | 217, 251, 283 |
 
 So an operation may be 3 or 4% cheaper at a heavy load, which is far from the goal of 80 µs. The tails show no gain, and at 100,000 two pairs of three were worse. They need a quiet host.
+
+## A second look
+
+At 8,000 operations a second, the list in bytes was as above. Two sites made many small objects, and are gone: a variable that closures captured in `newDelivery`, for each frame (9% of the objects), and Raft's status for each leader's tick (2%).
+Frames could be used again if entries were copied out, but we reckon that saves only 7% of the bytes. Working out and applying writes are each about 6% of the CPU there, and no part of them over 1%.

@@ -65,3 +65,13 @@ So compare a sign-up with a create of the same run. Times are the median and the
 | With | 23; 87 | 27; 109 | 30; 117 | 26; 121 |
 
 Both arms have the earlier barrier. The second row also has [the end of a turn](collections.md#the-end-of-a-turn), and a slower host: its bare round trip had a p99 of 1.5 ms against 1.3.
+
+**Under faults.** `bench failover` with half logins and half claims, at 5,000 a second on four CPUs of a busy machine, twice each in turn. The slowest call of each run, in ms:
+
+| | A node is killed | A node is frozen | A sign-up's median |
+|---|--:|--:|--:|
+| Without permits | 63, 35 | 68, 54 | 1.7 to 1.8 |
+| With | 37, 44 | 59, 73 | 1.2 to 1.3 |
+
+`chaos --nodes 3 --seed 3251` held every promise through 52 faults, and 500 schedules of the simulation passed. Four planted bugs are each caught by a test that is aimed at them.
+The schedules alone did not catch a leader that skips the recovery, in a hunt of three minutes on four CPUs.

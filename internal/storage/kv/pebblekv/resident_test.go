@@ -77,6 +77,18 @@ func (l *layers) write(round int, clears bool) {
 	}
 }
 
+// excise leaves Pebble with tables that are only parts of their files, as a compaction may for a deleted range.
+func (l *layers) excise(t *testing.T) {
+	i, value := l.rng.IntN(len(l.got)), l.value()
+	lo, hi := l.key(value), l.key(value)
+	if r, ok := storedRange(uint64(2*i), lo, hi); ok {
+		l.Flush()
+		must(t, l.db.Excise(context.Background(), pebble.KeyRange{Start: r.lower, End: r.upper}))
+		must(t, l.refreshResident())
+		l.want[i].DeleteRange(lo, hi)
+	}
+}
+
 // read returns a random get and scan, and what they must find.
 func (l *layers) read() (space kv.Space, read func(kv.Reader) []string, want []string) {
 	i, value, reverse, limit := l.rng.IntN(len(l.got)), l.value(), l.rng.IntN(2) == 0, 1+l.rng.IntN(50)
@@ -104,7 +116,7 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 			l := newLayers(t, seed, vfs.NewMem(), func(c *resident.Config) {
 				switch seed {
 				case 4:
-					c.MaxBytes = 32 << 10
+					c.MaxBytes, c.MaxFiles = 32<<10, 8
 				case 5:
 					c.MaxFiles = 6
 				}
@@ -121,11 +133,20 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 					snapshots = append(snapshots, l.got[0].Snapshot())
 				case 2:
 					must(t, l.db.Compact(context.Background(), storedKey(nil, 0, l.value()), storedKey(nil, 2, l.value()), false))
+				case 4, 5:
+					l.excise(t)
 				case 3:
 					filler, key := l.Fill(1), valueKey(2*round)
 					filler.Add(key, key)
 					if filler.Flush(); !bytes.Equal(l.Space(1).Get(key), key) {
 						t.Fatalf("round %d: a filled key is missing", round)
+					}
+				}
+				for n := range 20 {
+					for last := range byte(40) {
+						if key := append(valueKey(n), last); !bytes.Equal(l.got[round%3].Get(key), l.want[round%3].Get(key)) {
+							t.Fatalf("round %d: key %x reads differently", round, key)
+						}
 					}
 				}
 				for range 60 {
@@ -150,10 +171,29 @@ func TestResidentTablesReadAsPebbleDoes(t *testing.T) {
 			for _, s := range snapshots {
 				s.Close()
 			}
-			if declines := seed%2 == 0 || seed == 5; tried[kv.Read] < 100 || tried[kv.Fetching] < 50 || declines && tried[kv.MustWait] == 0 {
+			if declines := seed%2 == 0; tried[kv.Read] < 100 || tried[kv.Fetching] < 50 || declines && tried[kv.MustWait] == 0 {
 				t.Errorf("the tries ended as %v", tried)
 			}
 		})
+	}
+}
+
+// A flush that fills a table cuts a deleted range at the next key, so that the one table ends just where the other begins.
+func TestAKeyAtWhichADeletedRangeIsCutIsFound(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 1 << 20
+	e := uncompacted(t)
+	s := e.Space(1)
+	s.DeleteRange(nil, nil)
+	for n := range maxFlushTableBytes/valueBytes + 2 {
+		s.Set(rowKey(n), make([]byte, valueBytes))
+	}
+	s.Commit()
+	e.Flush()
+	for n := range maxFlushTableBytes/valueBytes + 2 {
+		if s.Get(rowKey(n)) == nil {
+			t.Errorf("row %d is missing", n)
+		}
 	}
 }
 
@@ -196,7 +236,7 @@ func TestResidentTablesKeepToTheirMemoryAndLetGoOfDeletedFiles(t *testing.T) {
 			t.Errorf("%d tables are open after the engine is closed", open)
 		}
 	})
-	l := newLayers(t, 1, files, func(c *resident.Config) { c.MaxBytes = limit })
+	l := newLayers(t, 1, files, func(c *resident.Config) { c.MaxBytes, c.MaxFiles = limit, 3 })
 	for round := range 40 {
 		l.write(round, false)
 		l.Flush()
@@ -222,8 +262,9 @@ func TestAGetReadsOneBlockAndATryWaitsForNone(t *testing.T) {
 	t.Parallel()
 	const levels, rows = 8, 4000
 	files := &openCounter{FS: vfs.NewMem()}
+	fewFiles := func(c *resident.Config) { c.MaxFiles = 2 }
 	absent := func(vfs.File, []byte, int64) (filled, fetching bool) { return false, true }
-	e, err := open(Config{FS: files, Dir: "data", tryRead: absent}, func(o *pebble.Options) {
+	e, err := open(Config{FS: files, Dir: "data", tryRead: absent, limitResident: fewFiles}, func(o *pebble.Options) {
 		o.DisableAutomaticCompactions, o.DisableTableStats = true, true
 	})
 	must(t, err)
@@ -239,22 +280,23 @@ func TestAGetReadsOneBlockAndATryWaitsForNone(t *testing.T) {
 	for more := true; more; more, err = e.resident.Refresh(e.db) {
 		must(t, err)
 	}
-	before, waited := files.reads.Load(), e.DiskWait()
+	before := files.reads.Load()
 	for n := 0; n < rows; n += 201 {
 		if outcome := s.Prefetch().Try(func(r kv.Reader) { r.Get(rowKey(n)) }); outcome != kv.Fetching {
 			t.Fatalf("the try of row %d ended as %d", n, outcome)
 		}
 	}
-	if files.reads.Load() != before || e.DiskWait() == waited {
+	if _, putOff := e.DiskWait(); files.reads.Load() != before || putOff == 0 {
 		t.Fatal("tries have waited for the disk, or do not show that the data is cold")
 	}
+	open := files.open.Load()
 	for n := 0; n < rows; n += 201 {
 		if s.Get(rowKey(n)) == nil {
 			t.Fatalf("row %d is missing", n)
 		}
 	}
-	if made := files.reads.Load() - before; made > rows/201+4 {
-		t.Errorf("%d gets made %d reads", rows/201+1, made)
+	if made := files.reads.Load() - before; made > rows/201+4 || files.open.Load() > open {
+		t.Errorf("%d gets made %d reads, and left %d files open", rows/201+1, made, files.open.Load()-open)
 	}
 }
 

@@ -132,11 +132,14 @@ func TestAPlannedRebootOfAllMachinesServesUnaided(t *testing.T) {
 // the partner that has missed it, and every witness that is no partner.
 func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ firstHasMarker, witnessesMissIt, witnessesGoBack bool }{
+	for name, c := range map[string]struct{ firstHasMarker, witnessesMissIt, witnessesGoBack, thirdMissesIt bool }{
 		"a restart, then a snapshot":          {firstHasMarker: true},
 		"a clone, then the original":          {},
 		"a restart that reaches no witnesses": {firstHasMarker: true, witnessesMissIt: true},
 		"witnesses that are restored":         {witnessesGoBack: true},
+		// Whoever has heard the first disk's run shows the second that it is old (package rollback), whatever the witnesses say.
+		"restored witnesses, and nobody else has heard": {witnessesGoBack: true, thirdMissesIt: true},
+		"witnesses that are heard only for the claim":   {thirdMissesIt: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, id := worldWithOneShard(t, 7)
@@ -153,6 +156,8 @@ func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 			mend := func() {}
 			if c.witnessesMissIt {
 				mend = w.cutOffTogether([]*machine{m, partner})
+			} else if c.thirdMissesIt {
+				mend = w.cutOffTogether([]*machine{behind})
 			}
 			m.startAgain(false)
 			firstServed := w.leadsAndAnswers(id, m, partner)
@@ -167,13 +172,25 @@ func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 			}
 
 			m.disk, m.marker, behind.parted = second, secondMarker, 0
-			if m.boot(); w.leadsAndAnswers(id, m, behind) && firstServed {
+			if m.boot(); c.thirdMissesIt {
+				mend = w.cutOffAfterClaim(m, behind)
+			} else {
+				mend = func() {}
+			}
+			if w.leadsAndAnswers(id, m, behind) && firstServed {
 				w.fail("both disks have served")
 			}
+			mend()
 			partner.startAgain(true)
 			w.allCommit(settleTimeout, "once the partner is back")
 		})
 	}
+}
+
+// cutOffAfterClaim lets a machine that has just started have its witnesses' answers, and then hear only one partner.
+func (w *world) cutOffAfterClaim(m, partner *machine) (mend func()) {
+	w.sleep(10 * time.Millisecond)
+	return w.cutOffTogether([]*machine{m, partner})
 }
 
 // Two machines are copied during planned stops, and their next starts reach no witness in time. They take a write with the
@@ -215,25 +232,34 @@ func TestSnapshotsDoNotRedeemTheEscrowsOfClaimsThatTimedOut(t *testing.T) {
 // The snapshot is stopped in good order while it still waits for its witnesses, and finds three others that answer.
 func TestADiskThatIsUnprovenMakesNoEscrow(t *testing.T) {
 	t.Parallel()
-	w, id := worldWithOneShard(t, 9)
-	holders := w.holders(id)
-	m, partner, behind := holders[0], holders[1], holders[2]
-	m.stopAndWait()
-	snapshot := m.copyDisk()
-	behind.parted = id
-	if m.startAgain(true); !w.leadsAndAnswers(id, m, partner) {
-		w.fail("the first disk does not serve")
-	}
-	m.crash(true)
-	switchOff(partner)
-	near := slices.DeleteFunc(w.othersThan(m), func(m *machine) bool { return slices.Contains(holders, m) })[:3]
-	mend := w.cutOffTogether(append(near, m))
-	m.disk, behind.parted = snapshot, 0
-	m.boot()
-	m.stopAndWait()
-	mend()
-	if m.startAgain(true); w.leadsAndAnswers(id, m, behind) {
-		w.fail("both disks have served")
+	// Whoever has heard the first disk's run shows the snapshot that it is old (package rollback), whatever its escrow says.
+	for _, unheard := range []bool{false, true} {
+		w, id := worldWithOneShard(t, 9)
+		holders := w.holders(id)
+		m, partner, behind := holders[0], holders[1], holders[2]
+		m.stopAndWait()
+		snapshot, mend := m.copyDisk(), func() {}
+		if behind.parted = id; unheard {
+			mend = w.cutOffTogether([]*machine{behind})
+		}
+		if m.startAgain(true); !w.leadsAndAnswers(id, m, partner) {
+			w.fail("the first disk does not serve")
+		}
+		m.crash(true)
+		switchOff(partner)
+		mend()
+		near := slices.DeleteFunc(w.othersThan(m), func(m *machine) bool { return slices.Contains(holders, m) })[:3]
+		mend = w.cutOffTogether(append(near, m))
+		m.disk, behind.parted = snapshot, 0
+		m.boot()
+		m.stopAndWait()
+		mend()
+		if m.startAgain(true); unheard {
+			w.cutOffAfterClaim(m, behind)
+		}
+		if w.leadsAndAnswers(id, m, behind) {
+			w.fail("both disks have served")
+		}
 	}
 }
 

@@ -34,6 +34,6 @@ a move that an index leader had taken in before it heard, a local move that had 
 
 Now a shard logs once that it records moves, and `Apply` finds them by itself. No exact page comes before that entry, and every later leader goes by it. That deleted three fields and the code that patched commands on their way.
 A source keeps in memory which orders have had moves at format 5, and logs those with the entry. So one case is left: a source that hears late moves a row, the replica that then leads it has just restarted,
-and the index is rebuilt, all within one walk. To close that, every upgraded table's walks would have to end at each rebuild. A walk whose first page came from a shard that had yet to hear is one of format 5.
+and the index is rebuilt, all within one walk. To close that, every upgraded table's walks would have to end at each rebuild. It is a known issue, and an expected failure shows it. A walk whose first page came from a shard that had yet to hear is one of format 5.
 
 A put from format 5 does not say whether its record has entered the value, and a spread total counted 218 of 200 orders. Puts now say that either way, and one that says neither has the total tried again.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -375,4 +376,22 @@ func TestAMoveAtASourceThatHeardLateOfFormat6EndsAWalkAtARebuild(t *testing.T) {
 	s.open("cat", 5).succeeds()
 	s.home("cat").View = nil
 	orders.rebuild().finish().query(rest).gets(api.Error_CURSOR_EXPIRED)
+}
+
+// This is the test above, but the source restarts. Only its memory had the move.
+func TestAMoveThatARestartedSourceMadeAtFormat5EndsAWalkAtARebuild(t *testing.T) {
+	s := beginAtFormat5(t)
+	orders := s.ready(openOrders())
+	s.keepAtFormat5(s.home("cat"))
+	s.SetFormat(version.Format6)
+	rest := orders.beginWalk()
+	s.open("cat", 5).succeeds()
+	s.Run(2 * time.Second) // Its state is saved, so the move is not applied again.
+	s.home("cat").View = nil
+	s.home("cat").FailOver()
+	var missed error
+	if page := orders.rebuild().finish().query(rest); page.code() != api.Error_CURSOR_EXPIRED {
+		missed = fmt.Errorf("the walk goes on with %v", page.succeeds().ids())
+	}
+	xfail.Known(t, "a walk across the rise to data format 6, a restart and a rebuild misses a move", missed)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rollback"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
@@ -120,5 +121,22 @@ func TestASteadyGroupAcknowledgesNoWriteThatItsDisksHaveNotSynced(t *testing.T) 
 	w.syncOnlyEvery(time.Minute, w.machines)
 	if _, err := w.putOnce(w.trueTime(), 20, false); err == nil {
 		w.fail("a write is acknowledged that no disk has")
+	}
+}
+
+// The two that run wait for the dead one before they heed each other (package rollback). Their campaigns go unanswered
+// meanwhile, and a backoff that grew by that would leave shards without a leader for up to two seconds more.
+func TestARestartBesideADeadNodeCostsLittleMoreThanItsChallenge(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w, load := worldWithTables(t, seed, 3)
+		load.startClients()
+		switchOff(w.machines[seed%3])
+		w.sleep(2 * time.Second)
+		restarted := w.machines[(seed+1+seed/3)%3]
+		restarted.crash(false)
+		restarted.boot()
+		w.sleep(rollback.Patience)
+		w.allCommit(400*time.Millisecond, "soon after the challenge")
 	}
 }

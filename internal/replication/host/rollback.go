@@ -83,6 +83,8 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 	return withoutReplicasTalk(frame.Envelopes)
 }
 
+func (h *Host) heeds(node api.NodeID) bool { return h.rollbacks.Heeds(node, h.cfg.Clock.Now()) }
+
 // doubtsLeader reports whether a round is a third node's check of a leader that may have been rolled back. The answer would
 // make a majority with that leader, as if this node had heeded it. A caller of the last release names no leader.
 func (h *Host) doubtsLeader(e *wire.Envelope) bool {
@@ -91,7 +93,7 @@ func (h *Host) doubtsLeader(e *wire.Envelope) bool {
 		return false
 	}
 	return !slices.ContainsFunc(h.View().Shard(e.ToShard).GetMembers(), func(m *api.Member) bool {
-		return m.Replica == leader && h.rollbacks.Heeds(m.Node, h.cfg.Clock.Now())
+		return m.Replica == leader && h.heeds(m.Node)
 	})
 }
 

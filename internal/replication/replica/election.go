@@ -32,6 +32,8 @@ const (
 	campaignWait    = 60 * time.Millisecond
 	maxCampaignWait = time.Second
 	maxElectionWait = 8 * time.Second
+	// Campaigns that go unanswered because of a challenge (package rollback) are repeated this often, so that one soon follows its end.
+	challengedWait = 150 * time.Millisecond
 	// Where a sick voter's vote is needed, no rival can win either, and to begin again would only void its answer.
 	sickVoterWait = 400 * time.Millisecond
 	// A successor that is bidden again within so long has lost its last election, to voters that took it for too slow. It gets
@@ -405,6 +407,8 @@ func (r *replica) campaign() {
 	longest := maxCampaignWait
 	if term := r.raftTerm(); term > r.campaignedIn {
 		longest, r.campaignedIn = maxElectionWait, term
+	} else if r.needsChallengedVoter() {
+		longest = challengedWait
 	}
 	wait := min(r.backoff, longest)
 	if r.needsSickVoter() {
@@ -414,6 +418,14 @@ func (r *replica) campaign() {
 	r.backoff, r.campaignedAt = min(r.backoff*3/2, longest), r.set.Lane.Now()
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
+}
+
+// needsChallengedVoter reports whether this replica has a majority only with a voter whose node is up, and not heeded yet.
+func (r *replica) needsChallengedVoter() bool {
+	up := func(id api.ReplicaID) bool { return !r.set.Peer(r.nodeOf(id)).Down }
+	heeded := func(id api.ReplicaID) bool { return id == r.id || up(id) && r.set.Heeds(r.nodeOf(id)) }
+	group := r.applied.Group
+	return r.set.Heeds != nil && group.IsMajority(r.voters(), up) && !group.IsMajority(r.voters(), heeded)
 }
 
 // needsSickVoter reports whether this replica is well, and has a majority only with a voter that is sick.

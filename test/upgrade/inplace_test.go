@@ -2,14 +2,18 @@ package upgrade
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // items is more than one page of a count holds.
@@ -38,7 +42,9 @@ func upgradeUnderLoadAndGoBack(t *testing.T, format uint32) {
 		feed.check(f.gateway(node))
 	}
 
+	checkTheGoClientRefuses(t, f.client)
 	install(1, this)
+	checkNewCallsAreRefused(f.gateway(1))
 	checkMeanings(f.gateway(1), format >= version.Format5)
 	f.checkCursorsCross()
 	reshard(t, f.client, "items", 8)
@@ -64,6 +70,9 @@ func upgradeUnderLoadAndGoBack(t *testing.T, format uint32) {
 	past.check(f.gateway(0))
 	feed.check(f.gateway(0))
 	checkMeanings(f.gateway(2), true)
+	for _, c := range newCalls {
+		f.gateway(2).do(c.call, "%s", c.body)
+	}
 	run(t, this.program, f.Cluster, "restore", "--from", backup, "--table", "chat", "--as", "restored")
 	g := f.gateway(1)
 	g.wantRows("a restored table", g.rest("POST restored/scan", `"limit": 50`, ""), g.rest("POST chat/scan", `"limit": 50`, ""))
@@ -111,6 +120,36 @@ func (c *feed) check(g gateway) {
 		return len(got) >= len(want)
 	})
 	g.wantRows("the feed", got, want)
+}
+
+// newCalls need data format 6. An older leader would ignore what is new in them, and so answer another question.
+var newCalls = []feature{
+	{"POST items/indexes/by_kind/query", `{"match": {"kind": 1}, "consistent": true}`},
+	{"POST items/indexes/by_kind/query", `{"match": {"kind": 1}, "count": true, "sum": ["code"]}`},
+	{"PUT items/indexes/tallied", `{"partition": ["kind"], "shards": 1, "totals": {}}`},
+}
+
+func checkNewCallsAreRefused(g gateway) {
+	for _, c := range newCalls {
+		if r := g.try(c.call, c.body); r.Status != http.StatusBadRequest || !strings.Contains(r.text, "upgrade every node") {
+			g.t.Errorf("before the format has risen, %s answers %s with %d %.300s", g.node.Name, c, r.Status, r.text)
+		}
+	}
+}
+
+// checkTheGoClientRefuses matters since the client sends its calls straight to the leaders, of whatever release.
+func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
+	needsUpgrade := &api.Error{Code: api.Error_INVALID, Reason: api.Error_NEEDS_UPGRADE}
+	for merchant := range int64(4) {
+		match := record.Doc{}.With("merchant", record.Int(merchant))
+		_, err := c.Query(t.Context(), &api.QueryRequest{Table: "orders", Index: "open", Match: match, Consistent: true})
+		if !errors.Is(err, needsUpgrade) {
+			t.Errorf("a consistent query before the format has risen got %v", err)
+		}
+	}
+	if _, err := c.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_SuspendApiKeys{}}); !errors.Is(err, needsUpgrade) {
+		t.Errorf("a new change to the catalog before the format has risen got %v", err)
+	}
 }
 
 // checkMeanings wants all leaders to agree on a filter whose meaning changes with data format 5.

@@ -45,12 +45,18 @@ var plainWrite = &api.NativeRequest{Id: 1, Shard: 2, CatalogVersion: 3, Write: &
 }}
 
 func TestOnlyWhatItsFormatHasIsPermitted(t *testing.T) {
+	granting := func(right api.Grant_Right) *api.APIKey {
+		return &api.APIKey{Grants: []*api.Grant{{Table: "a"}, {Right: right}}}
+	}
 	for request, mention := range map[proto.Message]string{
-		plainWrite: "",
-		&api.NativeRequest{Query: &api.QueryRequest{Inexact: true}}: `"inexact" needs data format 6`,
-		&api.IndexDefinition{Totals: &api.Totals{}}:                 `"IndexDefinition.totals" needs data format 6`,
-		&api.IndexDefinition{PlainNames: true}:                      `"IndexDefinition.plain_names" needs data format 5`,
-		&api.Totals{}:                                               `"Totals"`,
+		plainWrite:               "",
+		granting(api.Grant_READ): "",
+		granting(api.Grant_SCAN): `"Grant.SCAN" needs data format 6`,
+		&api.AlterRequest{Change: &api.AlterRequest_SuspendApiKeys{}}: `"suspend_api_keys" needs data format 6`,
+		&api.NativeRequest{Query: &api.QueryRequest{Inexact: true}}:   `"inexact" needs data format 6`,
+		&api.IndexDefinition{Totals: &api.Totals{}}:                   `"IndexDefinition.totals" needs data format 6`,
+		&api.IndexDefinition{PlainNames: true}:                        `"IndexDefinition.plain_names" needs data format 5`,
+		&api.Totals{}:                                                 `"Totals"`,
 	} {
 		refusal := Permit(Format4, request)
 		if (refusal == nil) != (mention == "") || !strings.Contains(refusal.GetMessage(), mention) {

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,13 +25,7 @@ func (c *checker) checkTotals(x *index) {
 		}
 	}
 	for _, op := range x.totals {
-		t := &total{Op: op, c: c, x: x, since: completeSince(op), named: map[*life]int{}, judged: map[*life]bool{}}
-		t.least, t.most = make([]big.Rat, 1+len(op.Search.Sum)), make([]big.Rat, 1+len(op.Search.Sum))
-		for _, token := range op.Search.Tokens {
-			for _, w := range c.tokens[token] {
-				t.named[w.life] = max(t.named[w.life], w.state)
-			}
-		}
+		t := c.newTotal(x, op, completeSince(op))
 		for _, s := range stays[x.value(op.Search.Match)] {
 			t.add(s.life)
 		}
@@ -56,20 +51,59 @@ type total struct {
 	doubts []string
 }
 
+func (c *checker) newTotal(x *index, op *history.Op, since time.Duration) *total {
+	t := &total{Op: op, c: c, x: x, since: since, named: map[*life]int{}, judged: map[*life]bool{}}
+	t.least, t.most = make([]big.Rat, 1+len(op.Search.Sum)), make([]big.Rat, 1+len(op.Search.Sum))
+	for _, token := range op.Search.Tokens {
+		for _, w := range c.tokens[token] {
+			t.named[w.life] = max(t.named[w.life], w.state)
+		}
+	}
+	return t
+}
+
+// maySumTwoValues reports whether a record that a total could count may have had two values at a path of its sums.
+// A refusal tells no lag, so the row may show any earlier state that the query's demands allow.
+func (c *checker) maySumTwoValues(x *index, op *history.Op) (may bool) {
+	t := c.newTotal(x, op, dawn)
+	if op.Search.Consistent || x.Local {
+		t.since = op.Sent
+	}
+	for _, l := range x.table.lives {
+		if l.may(op.Sent, op.Done, t.matches) {
+			t.eachReflected(l, func(r history.Record) { may = may || t.sumsTwoValues(r) })
+		}
+	}
+	return may
+}
+
+func (t *total) matches(r history.Record) bool {
+	_, ok := t.x.match(t.Search, r)
+	return ok
+}
+
+func (t *total) sumsTwoValues(r history.Record) bool {
+	return t.matches(r) && slices.ContainsFunc(t.Search.Sum, func(path string) bool { return len(r.At(path)) > 1 })
+}
+
 // add widens the bounds by what a record may have added.
 func (t *total) add(l *life) {
-	matches := func(r history.Record) bool { _, ok := t.x.match(t.Search, r); return ok }
-	if t.judged[l] || !l.may(t.Sent, t.Done, matches) {
+	if t.judged[l] || !l.may(t.Sent, t.Done, t.matches) {
 		return
 	}
 	t.judged[l] = true
 	var options [][]*big.Rat
+	mustRefuse := true
 	t.eachReflected(l, func(r history.Record) {
-		if !matches(r) {
+		mustRefuse = mustRefuse && t.sumsTwoValues(r)
+		if !t.matches(r) {
 			r = nil
 		}
 		options = append(options, t.amounts(r))
 	})
+	if mustRefuse {
+		t.c.violate(Totals, t.Op, "the total is not refused, though %s has two values at a path of its sums", l.key)
+	}
 	changes := false
 	for i := range t.least {
 		least, most := options[0][i], options[0][i]

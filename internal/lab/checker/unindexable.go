@@ -83,7 +83,7 @@ func (c *checker) checkInvalid() {
 	}
 	for _, op := range c.ops {
 		if x := c.index(op.Table, op.Index); x != nil && op.Kind == history.KindQuery && op.Failure == history.Invalid &&
-			!x.mayBeTooLarge(op.Search) && !x.maySumTwoValues(op) {
+			!x.mayBeTooLarge(op.Search) && !c.maySumTwoValues(x, op) {
 			c.violate(Contract, op, "a valid query must not get this error")
 		}
 	}
@@ -94,21 +94,6 @@ func (c *checker) mayRefuse(t *table, w *history.Op, old history.Record) bool {
 	refuses := func(x *index) bool { return x.table == t && w.Sent <= x.gone && x.mayBeUnindexable(record) }
 	fails := (!ok || setsOnePathTwice(w)) && w.Kind == history.KindUpdate && (old != nil || w.Upsert) && (old == nil || !w.IfAbsent) && passes(w.Condition, old)
 	return fails || slices.ContainsFunc(c.indexes, refuses)
-}
-
-// maySumTwoValues reports whether a row of a total may have had two values at a path of its sums. A refusal tells no lag,
-// so the row may show any earlier state of its record.
-func (x *index) maySumTwoValues(op *history.Op) bool {
-	ambiguous := func(r history.Record) bool {
-		_, matches := x.match(op.Search, r)
-		return matches && slices.ContainsFunc(op.Search.Sum, func(path string) bool { return len(r.At(path)) > 1 })
-	}
-	for _, l := range x.table.lives {
-		if l.may(0, op.Done, ambiguous) {
-			return true
-		}
-	}
-	return false
 }
 
 func (x *index) mayBeTooLarge(search *history.Search) bool {

@@ -294,11 +294,23 @@ func (s *story) prune() {
 
 func (s *story) checkRestore(m moment) {
 	s.place.left.Store(1 + s.random.Int64N(8))
-	options := backup.RestoreOptions{At: m.at, Shards: 1, ResumeExpiry: true, AcceptLostWrites: m.nearPowerCut}
-	err := s.other.restore(s.place, options)
-	if errors.Is(err, errFaulty) {
-		err = s.other.restore(s.place, options)
+	options := backup.RestoreOptions{At: m.at, Shards: 1, ResumeExpiry: true}
+	// restore accepts lost writes only once it is asked to, which it may be only near a power cut.
+	restore := func(place store.Store) error {
+		for {
+			err := s.other.restore(place, options)
+			switch {
+			case errors.Is(err, errFaulty):
+			case err != nil && strings.Contains(err.Error(), "--accept-lost-writes") && m.nearPowerCut && !options.AcceptLostWrites:
+				options.AcceptLostWrites = true
+			case err == nil && m.lost && !options.AcceptLostWrites:
+				s.Fatalf("a restore to %v does not warn that the writes of that time were lost", m.at)
+			default:
+				return err
+			}
+		}
 	}
+	err := restore(s.place)
 	copied := maps.Clone(m.tables)
 	maps.DeleteFunc(copied, func(_ string, t *modelTable) bool { return m.lost || !t.copied })
 	// A new table may have writes of any time since the last cut, if clocks differ. The others can still be had by name.
@@ -306,7 +318,7 @@ func (s *story) checkRestore(m moment) {
 		s.refused(err, "does not have table")
 		if m.tables, err = copied, nil; len(copied) > 0 {
 			options.Tables = slices.Collect(maps.Keys(copied))
-			err = s.other.restore(s.place.Store, options)
+			err = restore(s.place.Store)
 		}
 	}
 	s.check(err)

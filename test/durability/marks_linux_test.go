@@ -107,16 +107,17 @@ func TestACopyIsNoticedWithoutAnyTimes(t *testing.T) {
 	demand := func(what, dir string, want fingerprint.Origin) *fingerprint.File {
 		t.Helper()
 		mark, err := fingerprint.Open(dir, fingerprint.Required)
-		if !errors.Is(err, fingerprint.ErrLost) {
-			must(t, err)
-		}
-		if mark.Origin() != want {
+		if must(t, err); mark.Origin() != want {
 			t.Fatalf("the origin of %s is %d, not %d", what, mark.Origin(), want)
 		}
 		return mark
 	}
 	must(t, errors.Join(os.Mkdir(dir, 0o700), durable.SyncDir(disk)))
-	must(t, demand("a store without a fingerprint", dir, fingerprint.Copied).SetOrigin(fingerprint.Own))
+	first, err := fingerprint.Open(dir, fingerprint.Required)
+	if !errors.Is(err, fingerprint.ErrLost) || first.Origin() != fingerprint.Copied {
+		t.Fatalf("a store without a fingerprint is not taken for a copy: %v", err)
+	}
+	must(t, first.SetOrigin(fingerprint.Own))
 	cut()
 	must(t, os.CopyFS(backup, os.DirFS(dir)))
 	demand("a copy", backup, fingerprint.Copied)

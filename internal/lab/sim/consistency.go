@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -86,10 +87,16 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 	c, left, spans := w.newClient("comparer"), 0, 0
 	c.timeout = 4 * time.Second
 	runs := func(node api.NodeID) bool { return w.processOf(node) != nil }
+	// A span takes three ticks. Each shard has one wait, and about that much more for each of its own spans that is alike.
+	const spanTime = 4 * shard.TickInterval
+	began, earned := w.now, map[api.ShardID]time.Duration{}
 	var check func(id api.ShardID, cursor []byte)
 	check = func(id api.ShardID, cursor []byte) {
 		c.call(id, checkRequest(id, cursor), func(_ history.Call, reply *wire.Reply, err error) {
 			w.tellf("the check of shard %d says %v, %v", id, reply.GetCheckReplicas(), err)
+			if w.now > began+settleTimeout+earned[id] {
+				w.fail("the replicas of shard %d are not found alike in time", id)
+			}
 			switch result := reply.GetCheckReplicas(); {
 			case w.view.Shard(id) == nil:
 				left--
@@ -102,6 +109,7 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 				w.after(pollInterval, func() { check(id, cursor) })
 			case len(result.Cursor) > 0:
 				spans++
+				earned[id] += spanTime
 				check(id, result.Cursor)
 			default:
 				left--
@@ -119,7 +127,7 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 	if left == 0 {
 		return true
 	}
-	// With the smallest spans, a long schedule's shard takes over one wait to read. So each hundred spans that are alike get another.
+	// With the smallest spans, a long schedule's shard takes over one wait to read. So it begins again after each hundred spans.
 	const spansInAWait = 100
 	for left > 0 {
 		enough := spans + spansInAWait

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -189,8 +188,11 @@ func (w *world) bootAll(backups map[*machine]*disk) {
 // Nobody waits for such a machine, so its silence is the case that the promises leave out. One that speaks must be heard.
 func (w *world) bootDrained(backups map[*machine]*disk) {
 	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] != nil })
-	newest := slices.MaxFunc(slices.Collect(maps.Values(backups)), func(a, b *disk) int { return cmp.Compare(a.view.GetVersion(), b.view.GetVersion()) })
-	view := new(topology.View).Apply(newest.view)
+	restored := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
+	newest := slices.MaxFunc(restored, func(a, b *machine) int {
+		return cmp.Compare(backups[a].view.GetVersion(), backups[b].view.GetVersion())
+	})
+	view := new(topology.View).Apply(backups[newest].view)
 	if slices.ContainsFunc(others, func(m *machine) bool { return isAwaited(view, m.disk.node) }) {
 		return
 	}

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"path"
 	"testing"
 	"time"
 
@@ -11,31 +10,71 @@ import (
 
 // A datedDisk keeps change times as Linux does: it sets one just before it takes a write's bytes.
 type datedDisk struct {
+	vfs.FS
 	cfg Config
 	now time.Time
-	// changed goes by a file's directory, since a segment is written under the name by which it was opened.
-	changed map[string]time.Time
+	// changed has each file's time. It follows a file that is renamed while it is open, as a segment is.
+	changed map[string]*time.Time
 	// stall is how long each write waits before that. Then inWrite runs.
 	stall   time.Duration
 	inWrite func()
 }
 
 func newDatedDisk() *datedDisk {
-	d := &datedDisk{now: time.Unix(1e9, 0), changed: map[string]time.Time{}, inWrite: func() {}}
-	d.cfg = config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpFileWrite {
-			d.now = d.now.Add(d.stall)
-			d.changed[path.Dir(op.Path)] = d.now
-			d.inWrite()
-		}
-		return nil
-	})))
+	d := &datedDisk{FS: vfs.NewMem(), now: time.Unix(1e9, 0), changed: map[string]*time.Time{}, inWrite: func() {}}
+	d.cfg = config(d)
 	d.cfg.Now = func() time.Time { return d.now }
 	return d
 }
 
+func (d *datedDisk) timeOf(name string) *time.Time {
+	if d.changed[name] == nil {
+		d.changed[name] = new(time.Time)
+	}
+	return d.changed[name]
+}
+
+// writer returns a file system whose writes all change one file's time.
+func (d *datedDisk) writer(name string) vfs.FS {
+	changed := d.timeOf(name)
+	return errorfs.Wrap(d.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpFileWrite {
+			d.now = d.now.Add(d.stall)
+			*changed = d.now
+			d.inWrite()
+		}
+		return nil
+	}))
+}
+
+func (d *datedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.writer(name).Create(name, category)
+}
+
+func (d *datedDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return d.writer(name).OpenReadWrite(name, category, opts...)
+}
+
+func (d *datedDisk) Rename(from, to string) error {
+	d.changed[to] = d.timeOf(from)
+	delete(d.changed, from)
+	return d.FS.Rename(from, to)
+}
+
 func (d *datedDisk) rewritten(t *testing.T) bool {
-	rewritten, err := Rewritten(d.cfg, func(file string) (time.Time, error) { return d.changed[path.Dir(file)], nil })
+	rewritten, err := Rewritten(d.cfg, func(file string) (time.Time, error) { return *d.timeOf(file), nil })
+	must(t, err)
+	return rewritten
+}
+
+// rewrittenIfRestored is the verdict after another program has changed only the files that the log has just written.
+func (d *datedDisk) rewrittenIfRestored(t *testing.T) bool {
+	rewritten, err := Rewritten(d.cfg, func(file string) (time.Time, error) {
+		if changed := *d.timeOf(file); d.now.Sub(changed) > time.Second {
+			return changed, nil
+		}
+		return d.now.Add(time.Second), nil
+	})
 	must(t, err)
 	return rewritten
 }
@@ -64,7 +103,9 @@ func TestOnlyAnotherProgramsWritesAreARewrite(t *testing.T) {
 		appendEntry(l, make([]byte, 1000))
 		summarize(t, l)
 		d.stall = 0
-		d.inWrite()
+		if d.inWrite(); !d.rewrittenIfRestored(t) {
+			t.Fatalf("a restore of the files that entry %d has changed passes for a crash", l.LastIndex())
+		}
 	}
 }
 

@@ -120,7 +120,8 @@ type query struct {
 	owner   *Dispatcher
 	request *api.QueryRequest
 	// valueID stands for the value in its index.
-	valueID uint64
+	valueID  uint64
+	mayRelay bool
 }
 
 func (q *query) locate(view *topology.View) (target, error) {
@@ -135,7 +136,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	value, err := compiled.Value(req.Match)
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
-	if !index.Definition.Unique && !req.Total {
+	if q.mayRelay = !index.Definition.Unique && !req.Total && req.LookBackMs == 0; q.mayRelay {
 		bucket = d.relays.draw(q.valueID, view, index.Ranges, value)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.
@@ -154,9 +155,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 }
 
 func (q *query) answered(reply *api.NativeReply, err error) (*api.QueryReply, error) {
-	if err == nil || asError(err).Code != api.Error_OVERLOADED {
-		q.owner.relays.note(q.valueID, reply.GetQuery().GetRelays())
-	}
+	q.owner.relays.learn(q.valueID, q.mayRelay, reply.GetQuery(), err)
 	return reply.GetQuery(), err
 }
 

@@ -15,7 +15,7 @@ import (
 // A slot holds the high bits of a value's id, and the number in its low bits.
 type relays [256]atomic.Uint64
 
-const maxRelays = 1<<16 - 1
+const maxRelays, relaysAfterRefusal = 1<<16 - 1, 8
 
 // draw returns the bucket whose shard is to be asked. The relays are the first buckets that another node leads than
 // the value's own, so that none takes time from its lane. In a cluster without such buckets any will do.
@@ -37,7 +37,7 @@ func (r *relays) draw(id uint64, view *topology.View, ranges []*api.Range, value
 			return bucket
 		}
 	}
-	return 1 + drawn
+	return (1 + drawn) % len(ranges)
 }
 
 func (r *relays) of(id uint64) uint32 {
@@ -47,7 +47,20 @@ func (r *relays) of(id uint64) uint32 {
 	return 0
 }
 
-// note takes what a page said. A query that failed says 0, in case its relay was the cause.
+// learn takes a query's outcome. A shard that a crowd has overloaded sends few pages, and so cannot tell
+// everybody of its relays. A refusal therefore stands for some, until the next page says otherwise.
+func (r *relays) learn(id uint64, mayRelay bool, page *api.QueryReply, err error) {
+	switch {
+	case !mayRelay:
+	case err == nil:
+		r.note(id, page.GetRelays())
+	case asError(err).Code == api.Error_OVERLOADED:
+		r.note(id, max(r.of(id), relaysAfterRefusal))
+	case asError(err).Code == api.Error_UNAVAILABLE: // Its relay may have been the cause.
+		r.note(id, 0)
+	}
+}
+
 func (r *relays) note(id uint64, n uint32) {
 	n = min(n, maxRelays)
 	if n != r.of(id) {

@@ -388,3 +388,34 @@ func TestOnlyTheBucketsThatATokensWriteConcernsFetchForIt(t *testing.T) {
 	// Two buckets fetch as a rule. All four do if the write is the first bucket's, which then has it without asking.
 	s.expect(len(fetches) < 3*(len(ids)-1), "%d fetches for %d tokens", len(fetches), len(ids)-1)
 }
+
+func TestACrowdGetsRelaysAtOnceAndKeepsThemWhileItsLaneIsFull(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	s.openMany(1)
+	var last *call
+	for range 30 {
+		for range 100 {
+			last = orders.list()
+		}
+		s.Run(time.Millisecond)
+	}
+	s.expect(last.succeeds().reply.GetQuery().Relays == 3, "a crowd has no relays after 30 ms")
+	orders.bucket(doc(`"merchant":1`), 0).Load = 1
+	s.Run(2 * time.Second)
+	s.expect(orders.list().succeeds().reply.GetQuery().Relays == 3, "a full lane has given up its relays")
+}
+
+func TestQueriesWhoseTokensAllWaitTakeOnlySoManyPlacesAtTheirShard(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	s.Hold(changes)
+	written, relay := s.open("ann", 1).token(), orders.bucket(doc(`"merchant":1`), 1)
+	var pages []*call
+	for range 500 {
+		pages = append(pages, orders.queryAt(relay, &api.QueryRequest{Tokens: []string{written}}))
+	}
+	s.Run(6 * tick)
+	waiting := slices.DeleteFunc(pages, func(page *call) bool { return page.reply != nil })
+	s.expect(len(waiting) >= 100 && len(waiting) <= 130, "%d queries wait", len(waiting))
+}

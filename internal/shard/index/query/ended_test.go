@@ -34,7 +34,8 @@ func (still) Adopt(*shard.Request)        {}
 func TestACoalescedPageKeepsNoRequestsThatHaveEnded(t *testing.T) {
 	ended, open := endedAndOpen()
 	all := []asker{{Request: ended}, {Request: open}}
-	serveTogether(still{}, all, func(merged *shard.Request, _ plan, _ int) { merged.Abandoned() }, func() {})
+	w := &window{serve: func(merged *shard.Request, _ plan, _ int) { merged.Abandoned() }}
+	w.serveTogether(still{}, all, func() {})
 	if all[0].Request != open || all[1].Request != nil {
 		t.Errorf("it keeps %v", all)
 	}

@@ -20,3 +20,6 @@ and a shard whose deep rows are read retracts them all by taking a new id.
 **What it costs.** A page below the head of a busy value checks its rows, until that has happened often enough. Such a row cannot be shown while its source is stalled.
 
 `model/floor.pml` breaks without any one of its six rules. Four planted bugs are caught, one by seed 13 of the simulation and three by scenarios.
+
+**A bug that we made.** A spread value's total waits until its entries have settled, and that looked only at marks and leases. We had kept floors out of indexes that keep totals, and missed that
+every spread value's count settles too. So an order that was closed below a floor and opened again was counted in two buckets, in about 30% of a tester's tries on real processes. Settling now catches up with every source that has a floor.

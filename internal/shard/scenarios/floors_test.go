@@ -102,3 +102,18 @@ func TestAnIndexThatKeepsTotalsGivesNoFloors(t *testing.T) {
 	s.Hold(warnings)
 	s.closeOrder(ids[3]).waits(tick)
 }
+
+// The order's old entry is below a floor in the first bucket, which has yet to hear of the close. Its new one is in another.
+func TestASpreadValuesTotalCountsAnOrderOnceThatHasLeftFromBelowAFloorAndReturned(t *testing.T) {
+	s, orders, ids := floored(t, fourShards())
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	s.Hold(of(orders.bucket(doc(`"merchant":1`), 0), sent(push)))
+	for i, id := range ids[1:5] {
+		s.closeOrder(id).succeedsAtOnce()
+		s.open(id, 1+i).succeedsAtOnce()
+	}
+	s.Run(moment)
+	count := orders.query(&api.QueryRequest{Total: true, Count: true}).succeeds().reply.GetQuery().Count
+	s.expect(count == 6 || count == 7, "%d of 7 orders are counted", count) // One has returned to the first bucket, which is behind.
+}

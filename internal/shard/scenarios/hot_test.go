@@ -393,6 +393,7 @@ func TestACrowdGetsRelaysAtOnceAndKeepsThemWhileItsLaneIsFull(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(fourShards())
 	s.openMany(1)
+	orders.bucket(doc(`"merchant":1`), 0).Load = 1
 	var last *call
 	for range 30 {
 		for range 100 {
@@ -401,7 +402,6 @@ func TestACrowdGetsRelaysAtOnceAndKeepsThemWhileItsLaneIsFull(t *testing.T) {
 		s.Run(time.Millisecond)
 	}
 	s.expect(last.succeeds().reply.GetQuery().Relays == 3, "a crowd has no relays after 30 ms")
-	orders.bucket(doc(`"merchant":1`), 0).Load = 1
 	s.Run(2 * time.Second)
 	s.expect(orders.list().succeeds().reply.GetQuery().Relays == 3, "a full lane has given up its relays")
 }

@@ -73,7 +73,7 @@ func (in *Ingester) floorFor(from api.ShardID, key []byte) *wire.EntryFloor {
 	return fl.given[at]
 }
 
-// givesFloors leaves out the indexes that trust entries for more than pages.
+// givesFloors leaves out the indexes whose usual queries would have to catch up with every source that has one (Settle).
 func (in *Ingester) givesFloors() bool {
 	busy := in.traffic.mutations >= minMutationsForFloors || in.options.HeadRows > 0
 	return busy && !in.floors.retracted && in.queue.tickedAt >= in.floors.resumeAt &&

@@ -192,7 +192,12 @@ func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
 func (f *follower) copies(view *topology.View, m *archive.Manifest) ([]*archive.Copy, error) {
 	_, copies, err := m.Choose(f.store, m.ThroughUs, nil)
 	for _, c := range copies {
-		if t := view.TableNamed(c.Table); t != nil && t.Standby == nil && !t.Dropping {
+		switch t := view.TableNamed(c.Table); {
+		case t == nil, t.Standby != nil, t.Dropping:
+		case view.Role().GetFollowing() != nil:
+			return nil, fmt.Errorf("the backup has a table %q, and the standby has one of that name from before it followed; "+
+				"export the standby's if you need it, and drop it", t.Name)
+		default:
 			return nil, fmt.Errorf("the cluster has a table %q that takes writes; to make a standby of a cluster that has served, "+
 				"run `ledgerline demote` there first", t.Name)
 		}

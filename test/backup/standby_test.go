@@ -172,6 +172,7 @@ func TestAStandbyReportsItsLagAndRefusesWhatNeedsThePresent(t *testing.T) {
 	} {
 		s.refused(err, "is on a standby")
 	}
+	s.refused(s.Table("new").Create(ctx, client.TableSpec{Key: []string{"id"}}), "is a standby")
 	s.createAccounts("accounts", 0)
 	_, err = backup.Open(ctx, s.Client, s.folder(), backup.Options{})
 	s.refused(err, "is a standby")

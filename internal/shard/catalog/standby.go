@@ -160,11 +160,14 @@ func (l *leader) untilAllLogged(promoted bool) func() *api.Error {
 // checkRole refuses a change that an earlier follower has asked for, or one that the other cluster would never hear of.
 func (l *leader) checkRole(req *api.AlterRequest) *api.Error {
 	follower := cmp.Or(req.Follower, req.GetCreateTable().GetOrigin().GetFollower())
-	adds := req.GetCreateApiKey() != nil || req.GetCreateTable() != nil && l.ahead.TableNamed(req.GetCreateTable().Name) == nil
+	addsTable := req.GetCreateTable() != nil && l.ahead.TableNamed(req.GetCreateTable().Name) == nil
 	switch {
 	case follower != 0 && !l.follows(follower), follower == 0 && req.GetFollowKeys() != nil:
 		return roleChanged()
-	case adds && l.ahead.Role().GetDemotion() != nil:
+	case addsTable && follower == 0 && l.ahead.Role().GetFollowing() != nil:
+		const text = "this cluster is a standby, and makes no table of its own; make table %q in the other cluster"
+		return api.Errorf(api.Error_INVALID, text, req.GetCreateTable().Name).Because(api.Error_STANDBY)
+	case (addsTable || req.GetCreateApiKey() != nil) && l.ahead.Role().GetDemotion() != nil:
 		return api.Errorf(api.Error_INVALID, "this cluster has been demoted; make the change in the other one").Because(api.Error_STANDBY)
 	}
 	return nil

@@ -77,6 +77,8 @@ at our sizes a third of the engine's memory is the lower bound of the two. An ea
 
 ## What we would build next
 
+The second has been built since, [in another way](resident-tables.md).
+
 1. **Fewer wake-ups of loops,** for example by letting one thread drive several lanes while the load is light. That is the largest part, and it is not the engine's.
 2. **Try each read on its lane.** A read with `RWF_NOWAIT` that misses the page cache has already started the disk. The engine could give up there, and the lane try again a little later, with no thread.
    We estimate that this saves 20 to 35 µs for an operation on the larger machine. Pebble shares a failure to open a table with all who wait for it, so reads of a table's last kilobytes must never give up.

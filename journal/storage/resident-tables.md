@@ -26,6 +26,7 @@ A list from before a compaction gives the same answers as one from after it, so 
 - **There is no block cache** on this path. The records' and the pages' caches above it have what is hot, and the page cache the rest.
 - **Memory.** All this takes 0.9% of the tables' size, and may have five twelfths of the engine's memory. Beyond that the lowest level loses its filters, and then its tables go back to Pebble.
   Our first version opened tables until the budget was spent. New tables of level 0 would then have stayed out, and with them every read.
+- **Open files.** The lowest tables are opened for each read once the others have used the share of the limit on files. With three quarters of them so, that cost 9 µs for an operation.
 - **A try** reads with `RWF_NOWAIT`. A miss has set the disk to work, on all levels of a scan at once. The lane tries again after 150 µs, and doubles that pause. After seven tries, or for a read that is long or
   declined, a thread takes over as before. So every error of the disk is still met by a read that waits.
 
@@ -44,3 +45,49 @@ The node above, one run each, in µs for an operation:
 | Operations that wait for a read | 0.46 | 0.25 |
 
 Of the 32.5 that are left, 9 are the kernel's and 4 Snappy's. A thread's wake-up costs several times more on the larger machine.
+
+A cold node used to get a further processor for each core. It now gets them only while threads wait for half a second in a second, since each also brings one of the collector's workers. We did not time that alone.
+
+### Other data
+
+The same node and rate, one run each of 25 or 40 s, while the machine was less busy. Each held about 3 GB. No answer was wrong.
+
+| | µs | Of those, reads | Wait for a read | Read from the disk, KB | Garbage, KB |
+|---|--:|--:|--:|--:|--:|
+| Ids that rise | 132 | 27 | 0.26 | 2.6 | 9.0 |
+| Logins spread evenly | 133 | 27 | 0.28 | 2.7 | 9.1 |
+| Random UUIDs (`--uuids`) | 153 | 35 | 0.36 | 3.8 | 10.7 |
+| 1.4 million records of 2 KB | 152 | 26 | 0.27 | 3.7 | 14.2 |
+
+**Which operations read, and must they?** Of the 0.46 that are prefetched, 0.24 are updates and closes of old orders, whose leader needs the record. The rest are logins and pages that the leaders' caches lack.
+A quarter go on to the disk. Followers read nothing for a write: gets on the lanes, outside prefetches, were 0.5 µs. So we removed no read, and only made each cheaper.
+
+## Compactions
+
+`BenchmarkWrite` with `-orders 37000000 -memory 457`, for ten minutes of the mix, one run each. A flush writes 302 B for each write.
+
+| Level 0 is compacted at | A level is so many times the one above | Other | Bytes for a write | Levels that a read may meet |
+|--:|--:|---|--:|--:|
+| 4 sublevels | 10 | As before | 2,422; 2,397† | 4.5 |
+| **4** | **5** | **Chosen** | **2,041†** | 5.5 |
+| 4 | 4 | | 2,012† | 5.6 |
+| 8 | 10 | | 2,157 | 6.5 |
+| 8 | 10 | Twice the memory, and so the flushes | 1,712 | 6.5 |
+| 8 | 4 | | 1,737; 1,654† | 7.5 |
+| 8 | 4 | Flushes half as large again | 1,719† | 8.1 |
+| 8 | 5 | A base level twice as large | 1,628† | 7.7 |
+| 16 | 10 | | 1,828 | 10.5 |
+| 16 | 4 | A base level 2.7 times as large | 1,403 | 11.4 |
+
+† With tables a quarter as large, which is nearer to their share of a real node's data.
+
+**Half the bytes was not reached.** Each level writes about 1.5 times what comes into it, so fewer bytes mean more levels or sublevels for every read. We built the deeper level 0 for small nodes, and took it out again.
+On the node above it wrote 0.8 KB for an operation and not 1.1, but reads took 3.4 µs more, and that run of 150 s had errors while the host took a core away. A scan that Pebble makes took twice as long in the benchmark.
+
+## On 32 cores
+
+Three nodes with 21 CPUs held 40 million records, 12 GB each, under a cap of 2,288 MiB by eviction.
+
+**The first runs showed no gain at all:** 339 µs at 50,000 a second with the resident tables and without, and refusals at 75,000 and 100,000. The counts said why: garbage, hits in Pebble's cache and wake-ups of readers were as before.
+We had tied being resident to being open, and a limit of 20,000 files, as our machines have, allowed 1,300 of about 2,800 tables. Our small node had 700, and could not show that.
+Pebble could keep 1,700 open, so it too had probably been opening tables again and again in the earlier runs of this size. At 75,000 the deeper level 0 and fivefold levels wrote 2.2 KB for an operation and not 3.0, for 24 µs and not 26.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,10 @@ type oneAccount struct {
 }
 
 func forEachKindOfIndex(t *testing.T, test func(*testing.T, oneAccount)) {
+	forEachKindOfIndexOver(t, 9, test)
+}
+
+func forEachKindOfIndexOver(t *testing.T, sources uint32, test func(*testing.T, oneAccount)) {
 	t.Parallel()
 	for _, unique := range []bool{false, true} {
 		t.Run(fmt.Sprint("unique=", unique), func(t *testing.T) {
@@ -24,7 +29,7 @@ func forEachKindOfIndex(t *testing.T, test func(*testing.T, oneAccount)) {
 			w.operator.setReplicas("", api.MaxReplicas)
 			w.load = newWorkload(w.world)
 			w.load.byEmail.definition = &api.IndexDefinition{Partition: []string{"email"}, Shards: 1, Unique: unique}
-			create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}
+			create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: sources}}
 			w.operator.alter(&api.AlterRequest{Change: create}, func() { w.load.createIndex(w.load.byEmail) })
 			w.await("the table", func() bool { return w.altering == 0 })
 			w.rest()
@@ -133,28 +138,49 @@ func TestASourceThatIsOnlyCutOffEndsItsLeasesBeforeItCommits(t *testing.T) {
 }
 
 func TestASourceThatHasLostAWriteEndsItsLeasesBeforeItAnswers(t *testing.T) {
-	forEachKindOfIndex(t, func(_ *testing.T, a oneAccount) {
-		early := a.copyDisks(a.holders(a.source))
-		a.signsUp(a.id, "old")
-		a.sleep(time.Second)
-		a.silenced, a.silencedFor = a.source, []api.ShardID{a.shard}
-		a.putBack(early)
-		a.bootAll(early)
-
-		c, gone := a.newClient("reader"), false
-		c.timeout = time.Second
-		var get func()
-		get = func() {
-			c.get(&api.GetRequest{Table: users, Key: fields{"id": a.id}.Encode()}, func(*api.GetReply) {
-				if gone = c.lastTry.Failure == "not_found"; !gone {
-					a.after(100*time.Millisecond, get)
-				}
-			})
+	forEachKindOfIndexOver(t, 6, func(t *testing.T, a oneAccount) {
+		// A catalog that is set back with the source extends no lease.
+		for a.catalogMachinesOf(a.source) > api.MaxReplicas/2 {
+			if a.id = a.firstAwayFrom(a.id+1, a.holders(a.shard)...); a.id > 1000 {
+				t.Fatal("no source is apart from both the index and most of the catalog")
+			}
+			a.source = a.shardOf(a.id)
 		}
-		get()
-		a.await("the record to be missed", func() bool { return gone })
-		if page := a.page(); len(page.GetRecords()) > 0 {
-			a.fail("the page has a row that has left")
-		}
+		a.loseTheSignUp()
 	})
+}
+
+func (w *world) catalogMachinesOf(id api.ShardID) int {
+	return len(slices.DeleteFunc(w.holders(id), func(m *machine) bool { return !slices.Contains(w.holders(api.CatalogShard), m) }))
+}
+
+// As the shards are placed, this source's machines are a majority of the catalog.
+func TestASourceThatIsSetBackWithTheCatalogLeavesNoRowBehind(t *testing.T) {
+	forEachKindOfIndex(t, func(_ *testing.T, a oneAccount) { a.loseTheSignUp() })
+}
+
+// loseTheSignUp sets the source back to before the account, and keeps that from the index.
+func (a oneAccount) loseTheSignUp() {
+	early := a.copyDisks(a.holders(a.source))
+	a.signsUp(a.id, "old")
+	a.sleep(time.Second)
+	a.silenced, a.silencedFor = a.source, []api.ShardID{a.shard}
+	a.putBack(early)
+	a.bootAll(early)
+
+	c, gone := a.newClient("reader"), false
+	c.timeout = time.Second
+	var get func()
+	get = func() {
+		c.get(&api.GetRequest{Table: users, Key: fields{"id": a.id}.Encode()}, func(*api.GetReply) {
+			if gone = c.lastTry.Failure == "not_found"; !gone {
+				a.after(100*time.Millisecond, get)
+			}
+		})
+	}
+	get()
+	a.await("the record to be missed", func() bool { return gone })
+	if page := a.page(); len(page.GetRecords()) > 0 {
+		a.fail("the page has a row that has left")
+	}
 }

@@ -256,11 +256,16 @@ func TestAPairThatWasGivenUpBehindACutStopsServing(t *testing.T) {
 // long goes unnoticed, so it must confirm nothing.
 func TestAPairThatRunsOnlyBetweenTwoProbesOfAGiveUpServesNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
 		id := w.makeOneShard()
 		pair := w.othersThan(w.machines[seed%3])
-		w.cutOffTogether(pair)
+		// A silent partner holds the pair up by itself (package rollback). So in the last rounds only the third's replica is silent.
+		if seed < 8 {
+			w.cutOffTogether(pair)
+		} else {
+			w.machines[seed%3].parted = id
+		}
 		for _, m := range pair {
 			m.crash(false)
 		}

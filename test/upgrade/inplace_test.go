@@ -126,7 +126,7 @@ func (c *feed) check(g gateway) {
 var newCalls = []feature{
 	{"POST items/indexes/by_kind/query", `{"match": {"kind": 1}, "consistent": true}`},
 	{"POST items/indexes/by_kind/query", `{"match": {"kind": 1}, "count": true, "sum": ["code"]}`},
-	{"PUT items/indexes/tallied", `{"partition": ["kind"], "shards": 1, "totals": {}}`},
+	{"PUT items/indexes/tallied", `{"partition": ["kind"], "shards": 1, "totals": []}`},
 }
 
 func checkNewCallsAreRefused(g gateway) {

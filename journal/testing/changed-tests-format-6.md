@@ -17,10 +17,10 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | The test that bulk work yields before the engine has writes refused | Replaced by `TestAnEngineThatIsBehindSlowsOnlyTheClassesThatFillIt`. | As strict. It fails if the rule for an engine that is behind is removed. |
 | `TestABuildSettlesAtWhatClientsCanBear`, `TestABuildGivesWayToAQueueThatCameWithIt` | Builds got twice the room: a mean wait of 6 ms for 3, and a lane's delay of 1.2 ms for 0.6. The case "they are quick anyway" was doubled with that, and the others name the constant. | **Looser, by design.** They hold the new limits as tightly, but no longer catch a build that raises the clients' mean wait from 1 ms to 5. |
 | `model/log_end.pml` | A small frame is now synced together with its record and a copy. | **Slightly looser.** Power cuts alone could raise no alarm before. Now two in a row may: one in a frame with a copy, and one that spoils a slot before the log has gone on. A cut is also assumed to leave each sector of a copy old or new. That no confirmed frame is lost silently is asserted as before, and two more rules are shown to be needed. |
-| The model test of backups (`checkRestore`) | A restore to a moment at which writes may have been lost is now refused without `--accept-lost-writes`. The test passes that for moments within two cuts of a power cut. | **Slightly looser.** It no longer catches a needless refusal of such a moment, and does not demand a refusal either. Contents are compared as before. `unreadLostWrites` has one refusal, and one acceptance after the next cut. |
+| The model test of backups (`checkRestore`) | A restore to a moment at which writes may have been lost is now refused without `--accept-lost-writes`. The test passes that for moments within two cuts of a power cut. | **Slightly looser.** It no longer catches a needless refusal of such a moment, and does not demand a refusal either. Contents are compared as before. `unreadLostWrites` has one refusal, and one acceptance after the next cut. **Since tightened:** it passes the flag only after a refusal, and a moment whose writes were lost must be refused. A refusal within two cuts of a power cut is still allowed, since the backup cannot tell. |
 | The simulation's catalog (`KeepThreeReplicas`) | The catalog now grows to five replicas by itself, which the simulation turns off. | No check is looser, but the schedules no longer run the default: none has that growth amid faults. |
 | The simulation's check that an orphaned child's parents are kept | Seed 485: it now asks about the shards that hold the child's hashes. | As strict for a child that is still in its table's ranges. It drops only a child whose heirs all have their records, where the parents are no last copies. Read, and not run. |
-| The simulation's comparison of replicas | Seed 3407: its wait begins again after each hundred equal spans. | **Slightly looser** in time: it no longer catches a comparison that is slow but advances. One that stalls or finds a difference still fails. |
+| The simulation's comparison of replicas | Seed 3407: its wait begins again after each hundred equal spans. | **Slightly looser** in time: it no longer catches a comparison that is slow but advances. One that stalls or finds a difference still fails. **Since tightened:** each shard has one wait, and 0.2 s for each of its own equal spans, which take 0.15 s. |
 | `TestAJointGroupGoesBackToItsOldVoters`, and `atStepOfMove` | It notes the term of the first removal, and counts steps from before the newcomer boots. | As strict. The first removal is the one that calls the move off, and the seeds and assertions are the same. Its planted bug is caught. |
 | A copy of the script `last_copy_that_missed_a_move_never_serves` | One added line sets the catalog to three replicas, since five leave no three of seven nodes for a table apart from it. | As strict: the faults, the waits after them and the verdict are the same. The original can no longer be staged. The copy passes. It shows nothing about a catalog of five. |
 | Three planted bugs: `end-recorded-a-frame-late`, `end-recorded-before-its-frame`, `unique-lease-not-waited-out` | Refitted to the changed code. | The same bugs, with the same expected messages. All three are caught. |
@@ -31,10 +31,78 @@ Each test that was changed after it had failed, or that a fix made impossible to
 | The simulation's two tests of ceding | They run at three network delays, the old one among them. | Stricter. |
 | `TestQueuesForgetRequestsThatHaveEnded` | Its half about prefetches moved to `sched`, with that queue. | As strict, together with `TestReadsOfLookupsNeverWaitBehindThoseOfWritesAndEndedOnesAreForgotten`. |
 | Four tests of damage to the log's last frame, and `TestATornSlotIsNoDamage` | They spoil the frame's copy too, since it would now mend the frame. Slots are larger. | As strict. Mending has a test of its own, and a torn slot now has a whole page of garbage. |
-| The tests of the log's deadline (`datedDisk`) | Change times go by a file's directory, since a segment is written under the name by which it was opened. | **Slightly looser.** All segments share one time, so they would not see `Rewritten` ask about the wrong segment. |
+| The tests of the log's deadline (`datedDisk`) | Change times go by a file's directory, since a segment is written under the name by which it was opened. | **Slightly looser.** All segments share one time, so they would not see `Rewritten` ask about the wrong segment. **Since restored:** each file has its own time, and the test fails with that bug put in. |
 | The checker, and the loads of the simulation and of chaos runs | They gained totals and consistent queries. A consistent query may be refused as not current. Chaos runs draw one more failpoint. | As strict for every older kind of call. The new draws change what a chaos seed plays, and 6 of every 23 seeds of the simulation. |
 | The simulation's checks of leases and of a copy's pace | Extended leases count as granted, and rows that come as a table count as copied. | Stricter for leases, and the same least pace. |
 | The catalog's `rest`, and the other edits of tests in `sched`, `host`, `index`, `stopper` and `durability` | Each shard must have its wanted number of replicas, where that was three. The others follow new names and signatures. | As strict. |
 | The random test of `kv`, and the tests of the CLI, of DynamoDB's tokens and of the shop | They gained steps. In `kv`, some draws of another operation now ingest a table. | As strict: no assertion was changed. |
 | The outside check's walk of a local index | It goes on with `inexact` after the new `cursor_expired`, under the same rules. It also restores with `--accept-lost-writes`. | Not yet read by anyone else. |
 | `TestACommandThatKeepsCrashingClosesOnlyItsReplicas` | It failed once. All three nodes had crashed, as they should, and the loop that restarts them then spent the test's whole minute in one call for the status. That call now has 5 s. | The assertions and the minute are the same. Not yet read by anyone else. |
+
+## A second review, from `b8402dd9` to `1fb936bd`
+
+Another model, which wrote none of them, read the changed and deleted lines of tests, checkers, models and planted bugs. Verdicts come from reading, unless a run is named.
+
+### Looser, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `checkFeaturesAreRefused` and `checkTheGoClientRefuses` went with format 3. | Their rule holds at formats 4 and 5. No test on processes saw a node or the Go client refuse a new call before the rise. | Both upgrades in place demand that, and that the HTTP calls work afterwards. They pass. |
+| The gate's test was rewritten for format 4. | It had no enum value, no later element of a list, and no member of a oneof. | It has all three, and passes. |
+| The checker accepts `invalid` for a sum over a path with two values. | Any earlier state of any record was an excuse, whatever the query's tokens. A total that should have been refused passed if it counted the record as 0. | The record must match during the call, in a state that the tokens and `consistent` allow. The refusal is demanded where every such state has two values. |
+| `TestACopyIsNoticedWithoutAnyTimes` ignored `ErrLost`. | A fingerprint that was lost would have passed for a copy that was noticed. | Only the store that has none may get that error, and must. |
+
+### Planted bugs that were no longer caught
+
+We hunted all 354 that name a test, and the fifteen of `./test.sh canaries`, which were all caught by seed 24. Five of the former escaped. In each, a second rule or a new placement
+stood in for the broken one, so the product was right and the test showed nothing. Each test keeps its old case and has a new one, which catches the bug.
+
+| Bug | What hid it | The new case |
+|---|---|---|
+| `restored-witness-remembers` | The third replica had heard the first disk's run, and showed the second disk that it was rolled back. | The third is cut off during that run. |
+| `escrow-granted-twice`, `unproven-disk-escrows` | So did the witnesses themselves, 50 ms after their grants. | The second disk also hears them only for its claim. |
+| `restarted-node-campaigns-at-once` | The pair waited 2 s for its silent partner anyway. | Only the third's replica is silent. |
+| `extension-outlasts-a-restore` | The source's machines had become three of the catalog's five, and a restored catalog extends no lease. | The test chooses a source apart from the catalog, and fails if there is none. |
+
+### `TestAShardOutlivesAZoneInTheMiddleOfAMove`
+
+**As strict.** It now lets the catalog hear of the newcomer and the drain in one tick, so the two machines that it kills share no shard's majority. Its limits are the same.
+
+It failed at one of 16 values of `-shift`: at 1400, and no longer at 700. That was the product. A node that restarts beside a dead one [is not heeded for 2 s](../recovery/resumed-memory.md), and both survivors'
+campaigns go unanswered meanwhile. Their backoff grew to a second, so the one with the longer log campaigned again up to 2 s later, and the shard had no leader after 3 s.
+A replica that needs such a voter now campaigns every 150 to 300 ms. In six simulated restarts the last shard was led after 2.15 to 2.25 s, against 2.25 to 2.55 s.
+`TestARestartBesideADeadNodeCostsLittleMoreThanItsChallenge` fails at three of its six seeds without that.
+
+### Looser, with the rule that they test
+
+| Change | Verdict |
+|---|---|
+| `bootDrained` goes by the newest backup, and not by all. | It starts the other machines in more schedules. Those are within a documented limit, since the restored nodes all take the newest view. It no longer plays older backups that await a silent machine while the newest is out of reach. Equal versions were chosen in a map's order, which could have made a seed unrepeatable, and now go by the machines' order. |
+| The check of leases excuses a removal below a floor. | Only for that source, term and leader, and a floor that was given before the removal. It takes the product's `Covers`, but the checker still judges every page. The four planted bugs of floors are caught. |
+| `TestANodeThatStaysBusyCollectsLessOftenWithinAThirdOfItsMemory` | The growth may double at a step, where it could grow by half, and is 2,560 MiB for 1,920 at the middle load. The third of the memory and the return to the usual growth are demanded as before. |
+| The benchmark's oracle counts, and does not track, loaded orders beyond `--tracked-orders`. | Beyond 20 million a missing one is noticed only on a last page and in the audit. Below that nothing has changed. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `isEmptyJoiner` | **As strict.** A joiner without a group cannot vote, so the count now says what its comment does. With three voters nothing changes. With four, one that stayed up is rightly too few. |
+| `excuseLateExpiry` | **Stricter.** It allowed any lateness for a whole schedule, on the word of `status`. |
+| The simulated network sends a detour as a frame by itself. | **No check has changed.** A detour that was joined to waiting frames was dropped at a cut, which no real link does. |
+| The catalog's replicas in schedules | **Stricter.** Three in four now play the default, and a long run must see a catalog grow. Directed tests keep three. |
+| `TestADuplicateThatIsTriedAgainIsNotRefusedAsWell`, `refusals.pml` | **As strict.** The barrier begins earlier, so the test holds it earlier. The model allows that order too, under the same assertion. The planted bug is caught. |
+| The chaos load's `SkipSample` | **As strict.** It builds the indexes that it built before there were samples. A cluster below format 6 has no samples, and refuses the option. |
+| `TestTheAuditLogOutlastsTheNodeThatTookAChange` | **Stricter.** An expected failure became a demand. |
+| The tests of give-ups under revoked keys, and `revoked-give-up-obeyed` | **Deleted with their rule.** Only a node of format 3 took such a give-up. `TestNoCredentialsThatCanBeRevokedGiveNodesUp` stays, and so does the test of ties. |
+| The other tests of format 3: cursors, tokens, exports, fingerprints, index nodes, `checkLeadersRefuse` | **Deleted with their rules,** which were the absence of format 4's features. Going back and a dead node beside a mixed cluster are still tested from formats 4 and 5. Format 3's refusal, and its way by format 5, have tests. |
+| `parallel_commit.pml` | Deleted with a design that was not built. `permits.pml` models the one that was. |
+| `rollback_challenge.pml`, `pendingvalues_split.pml`; the tests of rescuers, sickness and children that keep a record | **Stricter.** Each gains a case. |
+| Thirteen planted bugs were refitted. | All were hunted. Only `restored-witness-remembers` escaped, as above. |
+| Copies of the scripts `declared_spread_ends_after_the_upgrade` and `upgraded_unique_index_takes_one_email_twice` | **As strict.** They go from format 3 by way of format 5, with the same data and verdict. |
+| A copy of the script `copies_from_before_the_upgrade_become_the_cluster` | **An easier case,** since directories of format 5 have fingerprints. The original's copies, of format 3, are now refused at the start, which `TestAClusterOfFormat3IsToldItsWayAndUpgradesByIt` demands. |
+
+### Left as they were
+
+- **`Upgrading` in the random tables.** To draw the same again, the checker must follow two meanings of a record at once. We did not build that.
+- **`log_end.pml`.** Its extra alarm is the product's, so no model of today's log can forbid it.
+- **[F4, F6, F7 and F14](weakened-tests.md).** Nothing more was undone.

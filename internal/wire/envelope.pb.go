@@ -1194,6 +1194,7 @@ type Request_AwaitOrListIntents struct {
 
 type Request_Permit struct {
 	// From a unique index's shard to a source, which is to end its last Permit and issue another.
+	// From a source, it says that one of its voters has begun to lag.
 	Permit bool `protobuf:"varint,58,opt,name=permit,proto3,oneof"`
 }
 

@@ -75,3 +75,7 @@ Both arms have the earlier barrier. The second row also has [the end of a turn](
 
 `chaos --nodes 3 --seed 3251` held every promise through 52 faults, and 500 schedules of the simulation passed. Four planted bugs are each caught by a test that is aimed at them.
 The schedules alone did not catch a leader that skips the recovery, in a hunt of three minutes on four CPUs.
+
+**The same nodes are not the same majority.** A tester let a node return, so that one large base shard had to be copied to it, and then killed another. The index had a majority and that shard had none.
+So the index's new leader waited for it, and no sign-up or unknown login was served for the 23 s of the copy. Permits now end while a voter of the source or of the index shard is down or behind.
+So while a node is down, sign-ups take two commits again. A second failure within about a second of the first can still meet a permit.

@@ -55,6 +55,8 @@ type feed struct {
 	epoch, listedIn *summaryEpoch
 	// permit is the last that it has been issued, or 0 (permits.go).
 	permit uint64
+	// knowsOfLag says that it has been told of a voter that lags, since it last got a permit.
+	knowsOfLag bool
 	lease
 	gathering
 	hiddenEntries

@@ -199,6 +199,7 @@ func (l *leader) Tick() {
 	l.invalidator.callForOverdue(now)
 	l.lessor.logLapses(now)
 	l.wakes.tick(now)
+	l.warnOfLag()
 	l.expireIdempotencyRecords(now)
 	l.purger.tick(now)
 	l.expirer.Tick()

@@ -19,11 +19,30 @@ func (l *leader) issuePermit(req *shard.Request) {
 		return
 	}
 	number := l.term.Rand().Uint64() | 1
-	f.permit = number
+	lags := !l.term.VotersKeepUp()
+	f.permit, f.knowsOfLag = number, lags
 	open := l.attemptsWhere(func(w *write) bool { return w.grantedEarlyBy == f })
 	l.whenApplied(req, open, func() {
-		req.Reply(&wire.Reply{Result: &wire.Reply_Permit{Permit: &wire.Permit{Number: number, Lsn: l.state.Lsn}}})
+		req.Reply(&wire.Reply{Result: &wire.Reply_Permit{Permit: &wire.Permit{Number: number, Lsn: l.state.Lsn, VoterLags: lags}}})
 	})
+}
+
+// warnOfLag has the index shards give up their permits, since one more failure could now stall this shard and spare them.
+func (l *leader) warnOfLag() {
+	if !l.mayUse(version.EarlyGrants) || l.term.VotersKeepUp() {
+		return
+	}
+	for _, b := range l.builds {
+		if !b.Definition.Unique {
+			continue
+		}
+		for _, r := range b.Ranges {
+			if f := l.feeder.feeds[r.Shard]; f != nil && !f.knowsOfLag && f.subscriber != (shard.Address{}) {
+				f.knowsOfLag = true
+				l.term.Tell(f.subscriber, &wire.Request{Op: &wire.Request_Permit{Permit: true}})
+			}
+		}
+	}
 }
 
 // endPermit is for an index shard that may have forgotten which sources were permitted.

@@ -141,10 +141,17 @@ func TestOnlyABusyShardBesideItsSourcesGrantsEarly(t *testing.T) {
 		change func(*scenario)
 		early  bool
 	}{
-		"as a rule":                   {func(*scenario) {}, true},
-		"after the source's election": {func(s *scenario) { s.home("ann").FailOver(); s.signUp(s.neighbours("ann", 1)[0], "n@x").succeeds() }, true},
-		"after a split":               {func(s *scenario) { s.split("ann").completes() }, true},
-		"after a quiet time":          {func(s *scenario) { s.Run(11 * time.Second) }, false},
+		"as a rule":                        {func(*scenario) {}, true},
+		"after the source's election":      {func(s *scenario) { s.home("ann").FailOver(); s.signUp(s.neighbours("ann", 1)[0], "n@x").succeeds() }, true},
+		"after a split":                    {func(s *scenario) { s.split("ann").completes() }, true},
+		"after a quiet time":               {func(s *scenario) { s.Run(11 * time.Second) }, false},
+		"while a voter of the source lags": {func(s *scenario) { s.home("ann").VoterLags = true }, false},
+		"once that has caught up": {func(s *scenario) {
+			s.home("ann").VoterLags = true
+			s.Run(time.Second)
+			s.home("ann").VoterLags = false
+			s.Run(5 * time.Second)
+		}, true},
 		"on other nodes": {func(s *scenario) {
 			s.Change(s.home("ann").ID, func(listed *api.Shard) { listed.Members[0].Node = 7 })
 		}, false},
@@ -184,4 +191,21 @@ func TestAStandstillDeniesNoLoginWhileASourceIsPermitted(t *testing.T) {
 	standStill()
 	emails.lookUp("7@x").shows("user7")
 	emails.lookUp("a@x").gets(api.Error_UNAVAILABLE)
+}
+
+func TestANewLeaderDoesNotWaitForASourceThatStalledAfterAVoterHadLagged(t *testing.T) {
+	for name, lagging := range map[string]func(build) *shardtest.Shard{
+		"the source's": func(x build) *shardtest.Shard { return x.home("ann") },
+		"its own":      func(x build) *shardtest.Shard { return x.shard() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			emails := begin(t).busyEmails()
+			lagging(emails).VoterLags = true
+			emails.Run(6 * time.Second) // The source is asked again meanwhile.
+			emails.Hold(of(emails.home("ann"), sent(permit)))
+			emails.shard().FailOver()
+			emails.Run(moment)
+			emails.lookUp("nobody@x").shows()
+		})
+	}
 }

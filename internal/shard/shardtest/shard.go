@@ -28,6 +28,8 @@ type Shard struct {
 	ID api.ShardID
 	// View, if set, is what the shard sees instead of the newest catalog.
 	View *topology.View
+	// VoterLags says that one of its voters is down or far behind.
+	VoterLags bool
 	// Suspended is how much further its wall clock has run than its monotonic one.
 	Suspended time.Duration
 	// Disk, if set, is what its leader is told of a full disk.
@@ -418,6 +420,8 @@ func (t *term) Number() api.Term { return t.number }
 func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
 
 func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
+
+func (t *term) VotersKeepUp() bool { return !t.VoterLags }
 
 func (t *term) HasReplicaDown(id api.ShardID) bool {
 	other := t.stage.shards[id]

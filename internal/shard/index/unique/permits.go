@@ -1,6 +1,7 @@
 package unique
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 //     says. Until it has done that for all, it grants no claim, and never says that nobody has a value.
 //
 // So a source that is down as the leader changes would stop every new value here. That is why only those get permits whose replicas are
-// on the same nodes as this shard's: they have a majority when it has. A source that falls silent by itself loses its permit.
+// on the same nodes as this shard's: they have a majority when it has. That fails while a voter of either is down or behind, as
+// one that awaits a copy is, so there is no permit then. A source that falls silent by itself loses its permit too.
 // model/permits.pml checks this, and journal/speed/sign-ups-in-one-commit.md has the alternatives.
 
 const (
@@ -33,6 +35,8 @@ const (
 	silentAfter = 1500 * time.Millisecond
 	// A source that has not been recovered within this time is asked again.
 	permitTimeout = time.Second
+	// A source whose voter lags is not asked again for so long.
+	lagRest = 5 * time.Second
 )
 
 // Permits are those of one term.
@@ -43,6 +47,8 @@ type Permits struct {
 	ingest Ingest
 
 	bySource map[api.ShardID]*permit
+	// lagsUntil has the sources that have lately told of a voter that lags.
+	lagsUntil map[api.ShardID]time.Duration
 	// unrecovered counts the permits that are inherited. Until it is 0, requests wait in waiting. Open requests bound that.
 	unrecovered int
 	waiting     []recoveryWait
@@ -72,6 +78,7 @@ type recoveryWait struct {
 // NewPermits makes the Permits of a term.
 func NewPermits(s *state.State, term shard.Term, log *state.Proposer, ingest Ingest) *Permits {
 	ps := &Permits{state: s, term: term, log: log, ingest: ingest, bySource: map[api.ShardID]*permit{}}
+	ps.lagsUntil = map[api.ShardID]time.Duration{}
 	for _, source := range s.Permitted() {
 		ps.bySource[source] = &permit{inherited: true}
 		ps.unrecovered++
@@ -119,6 +126,7 @@ func (ps *Permits) Tick() {
 	}
 	ps.waiting = slices.DeleteFunc(ps.waiting, func(w recoveryWait) bool { return w.req.Answered() })
 	ps.forgetFormerSources()
+	maps.DeleteFunc(ps.lagsUntil, func(_ api.ShardID, until time.Duration) bool { return until <= now })
 	wanted := now < ps.busyUntil && ps.mayGrantEarly()
 	for _, r := range ps.state.Table.Ranges {
 		p := ps.bySource[r.Shard]
@@ -137,8 +145,12 @@ func (ps *Permits) Tick() {
 
 func (ps *Permits) mayGrantEarly() bool {
 	view := ps.term.View()
-	return version.Has(view.Format, version.EarlyGrants) && ps.state.Refusal(view) == nil && !ps.state.Unconfirmed(ps.term)
+	return version.Has(view.Format, version.EarlyGrants) && ps.state.Refusal(view) == nil && !ps.state.Unconfirmed(ps.term) &&
+		ps.term.VotersKeepUp()
 }
+
+// NoteLag has the next tick end the permit of a source that has a voter which is down or behind.
+func (ps *Permits) NoteLag(source api.ShardID) { ps.lagsUntil[source] = ps.term.Now() + lagRest }
 
 // suits reports whether a source has a majority whenever this shard has one, as far as this node can tell.
 func (ps *Permits) suits(source api.ShardID) bool {
@@ -147,7 +159,7 @@ func (ps *Permits) suits(source api.ShardID) bool {
 	elsewhere := func(m *api.Member) bool {
 		return !slices.ContainsFunc(own, func(o *api.Member) bool { return o.Node == m.Node })
 	}
-	return len(own) == len(theirs) && !slices.ContainsFunc(theirs, elsewhere) && ps.ingest.Keeps(source, silentAfter)
+	return ps.lagsUntil[source] == 0 && len(own) == len(theirs) && !slices.ContainsFunc(theirs, elsewhere) && ps.ingest.Keeps(source, silentAfter)
 }
 
 // forgetFormerSources drops the parents of cutovers. The shard has logged all their changes.
@@ -170,6 +182,9 @@ func (ps *Permits) ask(source api.ShardID) {
 	ps.term.Call(source, &wire.Request{Op: &wire.Request_Permit{Permit: true}}, permitTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			return
+		}
+		if reply.GetPermit().GetVoterLags() {
+			ps.NoteLag(source)
 		}
 		number := reply.GetPermit().GetNumber()
 		if !p.inherited {
@@ -209,7 +224,7 @@ func (ps *Permits) noteRecovered(sources int) {
 // begin logs that a source is permitted, even if the log says so already: that commit shows that no later leader has asked it.
 func (ps *Permits) begin(source api.ShardID, p *permit, asks int, number uint64) {
 	current := func() bool { return ps.bySource[source] == p && p.asks == asks && !p.ending }
-	if !current() {
+	if !current() || ps.lagsUntil[source] != 0 {
 		return
 	}
 	ps.log.Propose(&wire.IndexCommand{SourceShard: source, Permit: wire.IndexCommand_BEGINS}, func(any) {

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
+
+var kInterval, kNoSelf, kNoHurry = trial.New("ci", 2000), trial.New("noself", 0), trial.New("nohurry", 0)
 
 // A node leads so many shards that each seldom has two writes to batch. But every entry on its own costs two
 // frames, two acknowledgements and three syncs. So a busy node's lane proposes for all its shards together, and they
@@ -57,13 +60,13 @@ type groupCommit struct {
 	hurries int
 }
 
-func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, DefaultCommitInterval) }
+func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, kInterval.Micros()) }
 
 func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
 	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
 	s.counted, s.countedAt = commands, now
-	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad && s.slow <= 0
+	s.selfClocked = !kNoSelf.On() && s.CommitInterval == 0 && s.Lane.Load() < spareLoad && s.slow <= 0
 	s.slow = s.slow * 3 / 4
 	s.hurries = s.hurries * (hurryTicks - 1) / hurryTicks
 }
@@ -138,7 +141,7 @@ func (t *term) entryApplied() {
 
 func (t *term) Hurry() {
 	s := t.r.set
-	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < maxHurries*hurryTicks*shard.TickInterval {
+	if s.hurries++; !kNoHurry.On() && time.Duration(s.hurries)*s.commitInterval() < maxHurries*hurryTicks*shard.TickInterval {
 		t.inGroup, t.hurried = false, true
 		t.r.touch()
 	}

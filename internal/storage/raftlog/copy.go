@@ -8,7 +8,10 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
+
+var kNoCopy = trial.New("nocopy", 0)
 
 // A small frame waits for one sync instead of two in a row. Its record in the end file carries a copy of it, and both
 // files are synced at once. A power cut may leave any of their sectors as they were, so a start finds one of these:
@@ -71,7 +74,7 @@ func isWhole(frame []byte, start position, owner uint32) bool {
 }
 
 func (f *endFile) canCopy(frame []byte) bool {
-	return len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
+	return !kNoCopy.On() && len(frame) <= maxCopyBytes && f.blanked[1-f.latest]
 }
 
 // writeWithCopy replaces the older slot, and leaves the sync to its caller.

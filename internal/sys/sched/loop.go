@@ -146,7 +146,10 @@ func (p *Loop) drive(ctx context.Context) {
 		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
 		if busy {
-			if left := start + cycle - now; left > 0 {
+			if left := start + cycle - now; left > 0 && kSpin.On() {
+				for p.clock.Now() < start+cycle {
+				}
+			} else if left > 0 {
 				Nap(left)
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {

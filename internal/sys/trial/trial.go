@@ -1,0 +1,59 @@
+// Package trial is a THROWAWAY: switches that change while a cluster runs.
+package trial
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+type Knob struct {
+	atomic.Int64
+	usual int64
+}
+
+var knobs sync.Map
+
+func New(name string, usual int64) *Knob {
+	k := &Knob{usual: usual}
+	k.Store(usual)
+	knobs.Store(name, k)
+	read()
+	return k
+}
+
+func (k *Knob) On() bool              { return k.Load() != 0 }
+func (k *Knob) Micros() time.Duration { return time.Duration(k.Load()) * time.Microsecond }
+
+func read() {
+	b, err := os.ReadFile(os.Getenv("LL_KNOBS"))
+	if err != nil {
+		return
+	}
+	set := map[string]int64{}
+	for _, f := range strings.Split(string(b), ",") {
+		name, v, _ := strings.Cut(f, "=")
+		set[name], _ = strconv.ParseInt(v, 10, 64)
+	}
+	knobs.Range(func(name, k any) bool {
+		v, ok := set[name.(string)]
+		if !ok {
+			v = k.(*Knob).usual
+		}
+		k.(*Knob).Store(v)
+		return true
+	})
+}
+
+func init() {
+	if os.Getenv("LL_KNOBS") != "" {
+		go func() {
+			for range time.Tick(200 * time.Millisecond) {
+				read()
+			}
+		}()
+	}
+}

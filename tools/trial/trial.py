@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""THROWAWAY. trial.py run BIN 'BENCH FLAGS' STEP... | next.  A step is RATE[:knob=v,...[:p|P]]; p profiles, P at length."""
+import collections, json, os, re, subprocess as sp, sys, time
+D = os.environ.get("D", "/tmp/trial"); os.makedirs(D, exist_ok=True)
+SECS, WARM = int(os.environ.get("SECS", 4)), int(os.environ.get("WARM", 1))
+def say(s: str) -> None: print(s, flush=True); open(D + "/report", "a").write(s + "\n")
+def sh(c: str) -> str: return sp.run(c, shell=True, capture_output=True, text=True).stdout
+CATS = [("gc", "gcBgMarkWorker|gcAssist|bgsweep|bgscav"), ("engine", r"DB\).compact|compactAndWrite|runCompaction|flushIf|sstable\.\(\*writeQueue|RawRowWriter|mergeAll"), ("touch", r"sys/memory\."),
+ ("sync", r"raftlog.\(\*(Store\).(Run|keepAhead)|sideSyncer)"), ("nap", r"sched\.Nap"), ("await", r"Poller\)\.Await"), ("bell", r"Poller\)\.Interrupt|futex\)\.Ring"), ("epoll", r"poller\.ready"),
+ ("wrCli", r"ClientConn\)\.flush"), ("wrPeer", r"(sideLink|peer)\)\.flush"), ("wrHTTP", r"Sockets\)\.Flush"), ("rdCli", r"native\.\(\*reader"), ("rdPeer", r"Poller\)\.Poll.*|transport\.\(\*peer\)\.read"),
+ ("lookup", r"Lane\)\.runUrgent"), ("tick", r"Lane\)\.Every"), ("flush", r"worker\)\.Flush"), ("resume", r"Set\)\.resume"), ("deliver", r"delivery\)\.take"), ("write", r"submission\)|Share\)"),
+ ("loop", r"sched\.\(\*Loop|sched\.\(\*Lane"), ("sysmon", "sysmon"), ("gosched", r"runtime\.(schedule|findRunnable|mcall|exitsyscall|mstart)")]
+short = lambda n: re.sub(r"[()*]|runtime\.|^.*/|internal", "", re.sub(r"\[.*\]", "", n))[-24:]
+def profile(path: str, ops: float, pids: set, deep: bool) -> None:
+    cats, kern, flat, cum, kflat = (collections.Counter() for _ in range(5)); w = 1e6 / 499 / ops; folded = collections.Counter()
+    for s in sh(f"perf script -i {path} -F comm,pid,ip,sym 2>/dev/null").split("\n\n"):
+        ls = s.strip().splitlines()
+        fr = [l.split(None, 1) for l in ls[1:] if len(l.split()) > 1]
+        if not fr or ls[0].split()[-1] == "0": continue
+        names = [f[1] for f in fr]; text = " ".join(names); k = len(fr[0][0]) == 16
+        if ls[0].split()[-1] not in pids: cats["~other"] += w; continue
+        c = next((n for n, p in CATS if re.search(p, text)), "rest")
+        cats[c] += w; kern[c] += w * k; (kflat if k else flat)[names[0]] += w
+        for n in set(names): cum[n] += w
+        folded[c + ";" + ";".join(reversed(names))] += w
+    open(D + "/folded", "w").writelines(f"{k} {v}\n" for k, v in folded.items())
+    say("  " + " ".join(f"{c} {v:.1f}" + (f"({kern[c]:.0f})" if .15 < kern[c] / v < .85 else "") for c, v in cats.most_common() if v >= .4))
+    if deep:
+        say("  K " + " ".join(f"{short(k)} {v:.1f}" for k, v in kflat.most_common(14)))
+        say("  U " + " ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(int(os.environ.get("FLAT", 14)))))
+        if p := os.environ.get("CUM"): say("  C " + " ".join(f"{short(k)} {v:.1f}" for k, v in cum.most_common() if re.search(p, k) and v > .5))
+def counts(pids: list) -> collections.Counter:
+    m = collections.Counter(t=time.time())
+    tcp = [l.split() for l in open("/proc/net/snmp") if l.startswith("Tcp:")]; m["seg"] = int(tcp[1][tcp[0].index("OutSegs")])
+    m["steal"] = int(open("/proc/stat").readline().split()[8])
+    for p in pids:
+        for t in os.listdir(f"/proc/{p}/task"):
+            try: s = open(f"/proc/{p}/task/{t}/schedstat").read().split(); m["runq"] += int(s[1]); m["sw"] += int(s[2])
+            except OSError: pass
+    return m
+def run(binary: str, flags: str, steps: list) -> None:
+    steps = [(s + "::").split(":")[:3] for s in steps]; K = D + "/knobs"
+    def knobs(i: int) -> None: open(K + "~", "w").write(steps[i][1]); os.rename(K + "~", K)
+    knobs(0); sh(f"rm -f {D}/o.json; sync"); say(f"# {os.path.basename(binary)} {flags}"[:90])
+    size = os.environ.get("SIZE", "--accounts 100000 --orders 300000")
+    b = sp.Popen(f"exec {binary} bench sweep {size} --audit=false --rates {','.join(s[0] for s in steps)} --duration {SECS}s --warmup {WARM}s --json {D}/o.json {flags}", shell=True, env=dict(os.environ, LL_KNOBS=K), stdout=sp.PIPE, stderr=sp.STDOUT, text=True)
+    def until(word: str) -> str:
+        while word not in (l := b.stdout.readline()):
+            if not l: raise EOFError(last[-1:])
+            last.append(l)
+        return l
+    notes, last = [], []
+    try:
+        until("loaded")
+        pids = [p for p in sh(f"pgrep -P {b.pid}").split() if "node" in open(f"/proc/{p}/cmdline").read().split("\0")]
+        cpus = sorted(set().union(*(os.sched_getaffinity(int(t)) for p in pids for t in os.listdir(f"/proc/{p}/task"))))
+        for i, (rate, _, prof) in enumerate(steps):
+            knobs(i); time.sleep(WARM + .3); a = counts(pids)
+            if prof: sh(f"perf record -F 499 -g -o {D}/perf{i} -C {','.join(map(str, cpus))} -- sleep {SECS - 1.5}")
+            else: time.sleep(SECS - 1)
+            z = counts(pids); notes.append((a, z)); until("ops/s")
+    except (EOFError, OSError) as e: say(f"failed {e!r}"[:300])
+    b.stdout.read(); b.wait()
+    text, results, dec = open(D + "/o.json").read().strip() if os.path.exists(D + "/o.json") else "", [], json.JSONDecoder()
+    while text: o, n = dec.raw_decode(text); results += o.get('runs') or [o]; text = text[n:].strip()
+    for i, ((rate, ks, prof), (a, z), o) in enumerate(zip(steps, notes, results)):
+        if ks == "skip": continue
+        O = o["ops"]; L = ("login", "list"); dt = z["t"] - a["t"]; ops = o["rate"] * dt; d = lambda k: z[k] - a[k]; err = sum(v["errors"] for v in O.values())
+        say(f"{int(rate) // 1000}k {ks} {o['server_cpu_us_per_op']:.0f}us g{o.get('generator_cpu_us_per_op', 0):.0f} L{O['login']['p50_ms']:.2f}/{max(O[k]['p99_ms'] for k in L):.1f} W{O['close']['p50_ms']:.1f}/{max(O[k]['p99_ms'] for k in O if k not in L):.0f} late{o['other_waits']['late']['p99_ms']:.1f} pk{d('seg') / ops:.1f} sw{d('sw') / ops:.1f}"
+            + (f" ERR{err}" if err else "") + (" WRONG" if o["wrong_answers"] else "") + (f" steal{d('steal') / dt:.0f}" if d("steal") / dt > 15 else ""))
+        if prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
+if sys.argv[1] == "run": run(sys.argv[2], sys.argv[3], sys.argv[4:])
+else:
+    text = open(D + "/report").read(); n = len(text) if len(text) < 1980 else text.rfind("\n", 0, 1980) + 1
+    print(" " * 2000 + "\n" + text[:n]); open(D + "/report", "w").write(text[n:])

@@ -55,7 +55,11 @@ def run(binary: str, flags: str, steps: list) -> None:
         pids = [p for p in sh(f"pgrep -P {b.pid}").split() if "node" in open(f"/proc/{p}/cmdline").read().split("\0")]
         cpus = sorted(set().union(*(os.sched_getaffinity(int(t)) for p in pids for t in os.listdir(f"/proc/{p}/task"))))
         for i, (rate, _, prof) in enumerate(steps):
-            knobs(i); time.sleep(WARM + .3); a = counts(pids)
+            knobs(i); time.sleep(.2)
+            for _ in range(300):
+                seg = counts([])["seg"]; time.sleep(.1)
+                if counts([])["seg"] - seg > int(rate) * .1: break
+            time.sleep(WARM); a = counts(pids)
             if prof: sh(f"perf record -F 499 -g -o {D}/perf{i} -C {','.join(map(str, cpus))} -- sleep {SECS - 1.5}")
             else: time.sleep(SECS - 1)
             z = counts(pids); notes.append((a, z)); until("ops/s")

@@ -2,6 +2,7 @@
 """THROWAWAY. trial.py run BIN 'BENCH FLAGS' STEP... | next.  A step is RATE[:knob=v,...[:p|P]]; p profiles, P at length."""
 import collections, json, os, re, subprocess as sp, sys, time
 D = os.environ.get("D", "/tmp/trial"); os.makedirs(D, exist_ok=True)
+K = "/dev/shm/knobs"
 SECS, WARM = int(os.environ.get("SECS", 4)), int(os.environ.get("WARM", 1))
 def say(s: str) -> None: print(s, flush=True); open(D + "/report", "a").write(s + "\n")
 def sh(c: str) -> str: return sp.run(c, shell=True, capture_output=True, text=True).stdout
@@ -34,12 +35,14 @@ def counts(pids: list) -> collections.Counter:
     tcp = [l.split() for l in open("/proc/net/snmp") if l.startswith("Tcp:")]; m["seg"] = int(tcp[1][tcp[0].index("OutSegs")])
     m["steal"] = int(open("/proc/stat").readline().split()[8])
     for p in pids:
+        if os.path.exists(f"{K}.{p}"):
+            for l in open(f"{K}.{p}"): m["c:" + l.split()[0]] += int(l.split()[1])
         for t in os.listdir(f"/proc/{p}/task"):
             try: s = open(f"/proc/{p}/task/{t}/schedstat").read().split(); m["runq"] += int(s[1]); m["sw"] += int(s[2])
             except OSError: pass
     return m
 def run(binary: str, flags: str, steps: list) -> None:
-    steps = [(s + "::").split(":")[:3] for s in steps]; K = D + "/knobs"
+    steps = [(s + "::").split(":")[:3] for s in steps]; pass
     def knobs(i: int) -> None: open(K + "~", "w").write(steps[i][1]); os.rename(K + "~", K)
     knobs(0); sh(f"rm -f {D}/o.json; sync"); say(f"# {os.path.basename(binary)} {flags}"[:90])
     size = os.environ.get("SIZE", "--accounts 100000 --orders 300000")
@@ -72,6 +75,7 @@ def run(binary: str, flags: str, steps: list) -> None:
         O = o["ops"]; L = ("login", "list"); dt = z["t"] - a["t"]; ops = o["rate"] * dt; d = lambda k: z[k] - a[k]; err = sum(v["errors"] for v in O.values())
         say(f"{int(rate) // 1000}k {ks} {o['server_cpu_us_per_op']:.0f}us g{o.get('generator_cpu_us_per_op', 0):.0f} L{O['login']['p50_ms']:.2f}/{max(O[k]['p99_ms'] for k in L):.1f} W{O['close']['p50_ms']:.1f}/{max(O[k]['p99_ms'] for k in O if k not in L):.0f} late{o['other_waits']['late']['p99_ms']:.1f} pk{d('seg') / ops:.1f} sw{d('sw') / ops:.1f}"
             + (f" ERR{err}" if err else "") + (" WRONG" if o["wrong_answers"] else "") + (f" steal{d('steal') / dt:.0f}" if d("steal") / dt > 15 else ""))
+        if prof: say("  /kop " + " ".join(f"{k[2:]} {d(k) / ops * 1000:.3g}" for k in sorted(z) if k[:2] == "c:" and d(k)))
         if prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
 if sys.argv[1] == "run": run(sys.argv[2], sys.argv[3], sys.argv[4:])
 else:

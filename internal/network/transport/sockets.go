@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 // A write to a socket costs both machines more than all the work on the messages in it. So a frame may have some
@@ -119,6 +120,8 @@ func (s *Sockets) Soon(reply func()) {
 func (s *Sockets) Flush() time.Duration {
 	var space [64]flusher
 	due, clients, next := s.takeDue(space[:0])
+	cPeer.Add(int64(len(due) - clients))
+	cClient.Add(int64(clients))
 	// The smaller group goes first, so that neither a lookup's answer waits for many
 	// peers nor Raft for the answers to a whole group of writes.
 	first, second := due[:clients], due[clients:]
@@ -163,3 +166,5 @@ func (s *Sockets) takeDue(due []flusher) (_ []flusher, clients int, next time.Du
 	})
 	return due, clients, next
 }
+
+var cPeer, cClient = trial.NewCounter("toPeer"), trial.NewCounter("toCli")

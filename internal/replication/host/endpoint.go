@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -159,6 +160,9 @@ func patienceOf(e *wire.Envelope) time.Duration {
 	if !isUrgent(e) && e.GetRequest().Priority() == wire.Routine {
 		return routinePatience
 	}
+	if !isUrgent(e) {
+		return kHold.Micros()
+	}
 	return 0
 }
 
@@ -268,3 +272,5 @@ func (p *endpoint) newCall(from api.NodeID, e *wire.Envelope) (req *shard.Reques
 		p.Send(from, answer)
 	})
 }
+
+var kHold = trial.New("hold", 0)

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -77,13 +78,14 @@ func (t *term) startRound() {
 	for i := len(c.waiting) - 1; i >= 0 && c.waiting[i].round == c.round; i-- {
 		c.waiting[i].index = commit
 	}
+	cRounds.Add(1)
 	r.set.Counters.Rounds.Add(1)
 	if t.asksForClocks() {
 		c.timedFrom = cmp.Or(c.timedFrom, c.round)
 		t.chooseOutsiders()
 	}
 	for _, v := range r.voters() {
-		if v.Replica != r.id {
+		if v.Replica != r.id && (!kOne.On() || v.Node == r.set.Self%3+1 || c.round%16 == 0) {
 			t.sendRound(v.Node, v.Replica)
 		}
 	}
@@ -177,3 +179,5 @@ func (t *term) releaseBarriers() {
 		first.done()
 	}
 }
+
+var kOne, cRounds = trial.New("one", 0), trial.NewCounter("round")

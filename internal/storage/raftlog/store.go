@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 const (
@@ -222,8 +223,13 @@ func (s *Store) Run(ctx context.Context) error {
 	s.setSideSyncer(side)
 	defer s.setSideSyncer(nil)
 	defer context.AfterFunc(ctx, s.wake.Ring)()
+	var began time.Time
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
 		s.linger()
+		if left := kSyncGap.Micros() - time.Since(began); left > 0 {
+			sched.Nap(left)
+		}
+		began = time.Now()
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
@@ -311,6 +317,7 @@ func (s *Store) write(f *frame) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.reached = reached
+	cSyncs.Add(1)
 	s.mu.stats.Syncs++
 	s.mu.stats.WrittenBytes += uint64(size)
 	return nil
@@ -384,3 +391,5 @@ func (s *Store) read(e slot) (record, error) {
 	r, _ := decodeRecord(b)
 	return r, nil
 }
+
+var cSyncs, kSyncGap = trial.NewCounter("sync"), trial.New("syncgap", 0)

@@ -2,7 +2,9 @@ package sched
 
 import (
 	"context"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,8 +59,9 @@ type Loop struct {
 	// confined anew.
 	MustMove func(load float64) bool
 
-	clock Clock
-	lanes []*Lane
+	clock    Clock
+	lanes    []*Lane
+	polledAt time.Duration
 	sleeper
 	// slice is how long a turn goes on before it yields to urgent events. They wait as long for a nap.
 	slice atomic.Int64
@@ -130,9 +133,13 @@ func (p *Loop) drive(ctx context.Context) {
 	defer d.alarm.Stop()
 	defer d.roam()
 	var pace pace
+	var slept bool
+	var scheduledAt time.Duration
 	for ctx.Err() == nil {
 		start := p.clock.Now()
-		p.Sockets.Poll()
+		p.poll(start, slept)
+		slept = false
+		cCycles.Add(1)
 		worked, relieved := p.turnLanes(start)
 		if relieved {
 			return
@@ -150,9 +157,20 @@ func (p *Loop) drive(ctx context.Context) {
 				for p.clock.Now() < start+cycle {
 				}
 			} else if left > 0 {
+				if kGosched.On() && now-scheduledAt > 8*time.Millisecond {
+					scheduledAt = now
+					runtime.Gosched()
+					continue
+				}
+				cNaps.Add(1)
 				Nap(left)
+				if p.clock.Now()-now-left > 300*time.Microsecond {
+					cLateNap.Add(1)
+				}
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
+			slept = true
+			cSleeps.Add(1)
 			p.sleep(&d, now, timeout)
 		}
 	}
@@ -198,7 +216,8 @@ func (p *Loop) interrupt(l *Lane, now time.Duration) {
 		l.runUrgent()
 		return
 	}
-	p.Sockets.Poll()
+	p.poll(now, false)
+	cInts.Add(1)
 	for _, other := range p.lanes {
 		if other.Vital && other.due(now) && other.tryTurn() {
 			p.rouse() // If the loop has been taken over, its new driver has yet to learn of that lane's timers.
@@ -220,4 +239,18 @@ func (l *Lane) tryTurn() bool {
 	l.Turn()
 	l.inTurn.Store(false)
 	return true
+}
+
+var (
+	cCycles, cNaps, cSleeps, cInts = trial.NewCounter("cyc"), trial.NewCounter("nap"), trial.NewCounter("slp"), trial.NewCounter("int")
+	cGap, cLateNap                 = trial.NewCounter("gap>1ms"), trial.NewCounter("nap>.3")
+	kGosched                       = trial.New("gosched", 0)
+)
+
+func (p *Loop) poll(now time.Duration, slept bool) {
+	if !slept && now-p.polledAt > time.Millisecond {
+		cGap.Add(1)
+	}
+	p.polledAt = now
+	p.Sockets.Poll()
 }

@@ -51,9 +51,34 @@ func read() {
 func init() {
 	if os.Getenv("LL_KNOBS") != "" {
 		go func() {
-			for range time.Tick(200 * time.Millisecond) {
+			for range time.Tick(100 * time.Millisecond) {
 				read()
+				dump()
 			}
 		}()
 	}
+}
+
+type Counter struct {
+	atomic.Int64
+	_ [56]byte
+}
+
+var counters sync.Map
+
+func NewCounter(name string) *Counter {
+	c := &Counter{}
+	counters.Store(name, c)
+	return c
+}
+
+func dump() {
+	var b []byte
+	counters.Range(func(name, c any) bool {
+		b = append(b, name.(string)+" "+strconv.FormatInt(c.(*Counter).Load(), 10)+"\n"...)
+		return true
+	})
+	path := os.Getenv("LL_KNOBS") + "." + strconv.Itoa(os.Getpid())
+	_ = os.WriteFile(path+"~", b, 0o644)
+	_ = os.Rename(path+"~", path)
 }

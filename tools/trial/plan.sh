@@ -1,12 +1,17 @@
 #!/bin/bash
 # THROWAWAY. The quiet machine runs this six times, and shows the last 2,000 characters of each.
 n=$(($(cat /tmp/n 2>/dev/null || echo 0) + 1)); echo $n >/tmp/n
-cd ../candidate; t() { timeout 200 tools/trial/trial.py run "$@" >/dev/null; }
+cd ../candidate; t() { timeout 280 tools/trial/trial.py run "$@" >/dev/null; }
+spin() { for i in $(seq 0 $(($1 - 1))); do taskset -c $i python3 -c 'import time
+t=time.time()
+for i in range(20000000): pass
+print(round(time.time()-t,2))' & done | sort -n | sed -n '1p;$p' | tr '\n' ' '; }
+r=100000
 case $n in
-1) lscpu | grep -E 'Model name|Thread|L3' | tr -s ' ' >/tmp/cpu; mkdir -p /tmp/trial; cat /tmp/cpu /sys/devices/system/cpu/cpuidle/current_driver /sys/devices/system/clocksource/clocksource0/current_clocksource >/tmp/trial/report
-   t ./ll "" 100000:skip 100000:skip 100000:skip 12000::p 100000::P 150000::P 100000:cycle=250 100000:cycle=500:p 100000:spin=1 100000:gosched=1 100000:one=1 100000:hold=300 100000:syncgap=1000 100000:nocopy=1 100000:noself=1,nohurry=1 100000:ci=4000,noself=1:p 100000 150000:cycle=250 150000:cycle=700:p 150000:ci=4000 150000 200000::p;;
-2) t ./ll "-- --lanes 4" 100000:skip 100000:skip 12000 100000::p 150000 100000:cycle=250;;
-3) t ./ll "--http" 60000:skip 60000::P 100000::p;;
-4) t ./ll "--dynamodb" 60000:skip 60000::P;;
+1) mkdir -p /tmp/trial; echo "spin 1: $(spin 1) 2: $(spin 2) 16: $(spin 16) 32: $(spin 32) $(sysctl -n net.ipv4.tcp_congestion_control)" >/tmp/trial/report
+   SECS=3 TREE="poller.write$ runtime.mcall" THR=.5 FLAT=0 t ./ll "-- --lanes 5" $r:skip $r:skip $r $r:slice=100 $r:slice=100,one=1 $r:slice=100,cycle=100 $r:slice=100,cycle=100,one=1 $r:slice=100,cycle=100,one=1,hold=500 $r:slice=200,cycle=200,hold=500 $r:slice=100,nonap=1,one=1 \
+     $r:hold=800 $r:gaps=1,slice=100 $r:gaps=1,slice=100,gosched=1 $r::P 150000 150000:slice=200 150000:cycle=500,slice=300,one=1,hold=700 150000:gaps=1 150000:ci=3000 150000:ci=1000 12000 12000:one=1;;
+2) SECS=3 LL_CC=cubic t ./ll "-- --lanes 5" $r:skip $r:skip $r $r $r::p 150000;;
+3) SECS=50 SERIES=1 SIZE=" " t ./ll "-- --lanes 5" 150000:gaps=1;;
 esac
 tools/trial/trial.py next

@@ -12,6 +12,19 @@ CATS = [("gc", "gcBgMarkWorker|gcAssist|bgsweep|bgscav"), ("engine", r"DB\).comp
  ("lookup", r"Lane\)\.runUrgent"), ("tick", r"Lane\)\.Every"), ("flush", r"worker\)\.Flush"), ("resume", r"Set\)\.resume"), ("deliver", r"delivery\)\.take"), ("write", r"submission\)|Share\)"),
  ("loop", r"sched\.\(\*Loop|sched\.\(\*Lane"), ("sysmon", "sysmon"), ("gosched", r"runtime\.(schedule|findRunnable|mcall|exitsyscall|mstart)")]
 short = lambda n: re.sub(r"[()*]|runtime\.|^.*/|internal", "", re.sub(r"\[.*\]", "", n))[-24:]
+def tree(folded: dict, start: str, least: float) -> str:
+    T = lambda: [0, collections.defaultdict(T)]; root = T()
+    for stack, v in folded.items():
+        fr, n = stack.split(";"), root
+        for f in fr[next((i for i, f in enumerate(fr) if re.search(start, f)), len(fr)):]: n = n[1][short(f).split(".")[-1][-18:]]; n[0] += v
+    def show(n: list) -> str:
+        out = []
+        for k, c in sorted(n[1].items(), key=lambda x: -x[1][0]):
+            if (v := c[0]) < least: continue
+            while c[1] and (m := max(c[1].items(), key=lambda x: x[1][0]))[1][0] > .85 * v: k, c = m
+            out.append(f"{k} {v:.1f}" + (f"({t})" if (t := show(c)) else ""))
+        return " ".join(out)
+    return show(root)
 def profile(path: str, ops: float, pids: set, deep: bool) -> None:
     cats, kern, flat, cum, kflat = (collections.Counter() for _ in range(5)); w = 1e6 / 499 / ops; folded = collections.Counter()
     for s in sh(f"perf script -i {path} -F comm,pid,ip,sym 2>/dev/null").split("\n\n"):
@@ -29,6 +42,7 @@ def profile(path: str, ops: float, pids: set, deep: bool) -> None:
     if deep:
         say("  K " + " ".join(f"{short(k)} {v:.1f}" for k, v in kflat.most_common(14)))
         say("  U " + " ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(int(os.environ.get("FLAT", 14)))))
+        for c in os.environ.get("TREE", "").split(): say("  " + tree(folded, c, float(os.environ.get("THR", .7))))
         if p := os.environ.get("CUM"): say("  C " + " ".join(f"{short(k)} {v:.1f}" for k, v in cum.most_common() if re.search(p, k) and v > .5))
 def counts(pids: list) -> collections.Counter:
     m = collections.Counter(t=time.time())
@@ -72,10 +86,12 @@ def run(binary: str, flags: str, steps: list) -> None:
     while text: o, n = dec.raw_decode(text); results += o.get('runs') or [o]; text = text[n:].strip()
     for i, ((rate, ks, prof), (a, z), o) in enumerate(zip(steps, notes, results)):
         if ks == "skip": continue
+        mid = lambda k: sorted(s["waits"][k]["p99_ms"] for s in o["series"])[(len(o["series"]) - 1) // 2]
         O = o["ops"]; L = ("login", "list"); dt = z["t"] - a["t"]; ops = o["rate"] * dt; d = lambda k: z[k] - a[k]; err = sum(v["errors"] for v in O.values())
-        say(f"{int(rate) // 1000}k {ks} {o['server_cpu_us_per_op']:.0f}us g{o.get('generator_cpu_us_per_op', 0):.0f} L{O['login']['p50_ms']:.2f}/{max(O[k]['p99_ms'] for k in L):.1f} W{O['close']['p50_ms']:.1f}/{max(O[k]['p99_ms'] for k in O if k not in L):.0f} late{o['other_waits']['late']['p99_ms']:.1f} pk{d('seg') / ops:.1f} sw{d('sw') / ops:.1f}"
+        say(f"{int(rate) // 1000}k {ks} {o['server_cpu_us_per_op']:.0f}us g{o.get('generator_cpu_us_per_op', 0):.0f} L{O['login']['p50_ms']:.2f}/{mid('list'):.1f}/{max(O[k]['p99_ms'] for k in L):.1f} W{O['close']['p50_ms']:.1f}/{mid('signup'):.0f}/{max(O[k]['p99_ms'] for k in O if k not in L):.0f} l{o['other_waits']['late']['p99_ms']:.1f} pk{d('seg') / ops:.1f} p{d('c:toPeer') / ops:.2f}"
             + (f" ERR{err}" if err else "") + (" WRONG" if o["wrong_answers"] else "") + (f" steal{d('steal') / dt:.0f}" if d("steal") / dt > 15 else ""))
-        if prof: say("  /kop " + " ".join(f"{k[2:]} {d(k) / ops * 1000:.3g}" for k in sorted(z) if k[:2] == "c:" and d(k)))
+        if "gaps" in ks: say("  ms/s " + " ".join(f"{k[3:]} {d(k) / dt / 1000:.0f}" for k in sorted(z, key=d, reverse=True) if k[:3] == "c:~" and d(k) / dt > 2500))
+        if os.environ.get("SERIES"): say("  " + " ".join(f"{s['waits']['list']['p99_ms']:.0f}/{s['waits']['signup']['p99_ms']:.0f}" for s in o["series"]))
         if prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
 if sys.argv[1] == "run": run(sys.argv[2], sys.argv[3], sys.argv[4:])
 else:

@@ -223,6 +223,9 @@ func (p *Poller) add(c *Conn, read func() error) error {
 	if closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
 		return errors.Join(closed, err)
 	}
+	if cc := os.Getenv("LL_CC"); cc != "" {
+		_ = unix.SetsockoptString(c.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, cc)
+	}
 	_ = c.Close()
 	c.read, c.ended = read, make(chan error, 1)
 	c.resuming = true // The handshake may have left the first message in a buffer.

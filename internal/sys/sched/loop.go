@@ -4,8 +4,11 @@ import (
 	"context"
 	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"math"
+	"path"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,9 +62,9 @@ type Loop struct {
 	// confined anew.
 	MustMove func(load float64) bool
 
-	clock    Clock
-	lanes    []*Lane
-	polledAt time.Duration
+	clock              Clock
+	lanes              []*Lane
+	markedAt, polledAt time.Duration
 	sleeper
 	// slice is how long a turn goes on before it yields to urgent events. They wait as long for a nap.
 	slice atomic.Int64
@@ -145,11 +148,17 @@ func (p *Loop) drive(ctx context.Context) {
 			return
 		}
 		p.state.Store(awake) // Whatever has roused the loop so far is seen by Flush or by anyDue.
+		p.mark()
 		held := p.Sockets.Flush()
+		p.mark()
 
 		now := p.clock.Now()
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
+		if kSlice.On() {
+			p.slice.Store(int64(kSlice.Micros()))
+		}
+		busy = busy && !kNoNap.On()
 		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
 		if busy {
@@ -160,10 +169,13 @@ func (p *Loop) drive(ctx context.Context) {
 				if kGosched.On() && now-scheduledAt > 8*time.Millisecond {
 					scheduledAt = now
 					runtime.Gosched()
+					p.mark()
 					continue
 				}
 				cNaps.Add(1)
 				Nap(left)
+				p.markedAt += left
+				p.mark()
 				if p.clock.Now()-now-left > 300*time.Microsecond {
 					cLateNap.Add(1)
 				}
@@ -172,6 +184,7 @@ func (p *Loop) drive(ctx context.Context) {
 			slept = true
 			cSleeps.Add(1)
 			p.sleep(&d, now, timeout)
+			p.markedAt = p.clock.Now()
 		}
 	}
 }
@@ -223,8 +236,11 @@ func (p *Loop) interrupt(l *Lane, now time.Duration) {
 			p.rouse() // If the loop has been taken over, its new driver has yet to learn of that lane's timers.
 		}
 	}
+	p.mark()
 	l.runUrgent()
+	p.mark()
 	p.Sockets.Flush()
+	p.mark()
 }
 
 func (l *Lane) due(now time.Duration) bool {
@@ -253,4 +269,26 @@ func (p *Loop) poll(now time.Duration, slept bool) {
 	}
 	p.polledAt = now
 	p.Sockets.Poll()
+	p.mark()
+}
+
+var kSlice, kNoNap, kGaps = trial.New("slice", 0), trial.New("nonap", 0), trial.New("gaps", 0)
+
+// mark notes stretches of over 400 µs by where they end.
+func (p *Loop) mark() {
+	if !kGaps.On() {
+		return
+	}
+	now := p.clock.Now()
+	if d := now - p.markedAt; d > 400*time.Microsecond && p.markedAt != 0 && d < time.Second {
+		var pcs [2]uintptr
+		runtime.Callers(2, pcs[:])
+		frames := runtime.CallersFrames(pcs[:])
+		f, _ := frames.Next()
+		if strings.HasSuffix(f.Function, "Yield") {
+			f, _ = frames.Next()
+		}
+		trial.Named("~" + strings.TrimSuffix(path.Base(f.File), ".go") + strconv.Itoa(f.Line)).Add(int64(d / time.Microsecond))
+	}
+	p.markedAt = now
 }

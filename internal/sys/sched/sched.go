@@ -124,9 +124,11 @@ func (l *Lane) Offload(work, done func()) {
 func (l *Lane) Turn() bool {
 	l.Writes.spent = 0
 	worked := l.runUrgent()
+	l.loop.mark()
 	if worked && l.loop.Sockets != nil {
 		l.loop.Sockets.Flush() // The answers to lookups need not wait for the rest of the turn.
 	}
+	l.loop.mark()
 	events, since := l.posted.take()
 	now := l.Now()
 	l.yieldAt = now + time.Duration(l.loop.slice.Load())
@@ -154,6 +156,7 @@ func (l *Lane) Turn() bool {
 // Yield runs the urgent events, if they have had to wait for a slice. It may be
 // called wherever any event could begin, but not from an urgent one.
 func (l *Lane) Yield() {
+	l.loop.mark()
 	start := l.Now()
 	if start < l.yieldAt && l.loop.Postpone == nil {
 		return

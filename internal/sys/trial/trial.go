@@ -82,3 +82,8 @@ func dump() {
 	_ = os.WriteFile(path+"~", b, 0o644)
 	_ = os.Rename(path+"~", path)
 }
+
+func Named(name string) *Counter {
+	c, _ := counters.LoadOrStore(name, &Counter{})
+	return c.(*Counter)
+}

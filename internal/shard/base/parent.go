@@ -27,8 +27,8 @@ const (
 	pullCopies = 2
 	// The pulls of a child that stays behind double in size after every few, up to a bound on the bytes from all its parents.
 	pullsPerDoubling, maxPullDoublings = 4, 4
-	// A pull is doubled so often if neither side has clients.
-	idlePullDoublings = 2
+	// A pull is doubled so often if neither side has clients, or if those wait far longer for links or disks anyway.
+	harmlessPullDoublings = 2
 )
 
 // parent answers the pulls of the shard's children.
@@ -105,8 +105,9 @@ func (p *parent) answerPull(req *shard.Request) {
 			trailBytes: max(roundTrailBytes/len(step.Parents), maxPullBytes/2), sealed: l.sealing,
 		}
 		doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings)
-		if e.tables = req.GetPull().Tables; req.GetPull().Idle && shard.HasNoClients(l.term) {
-			doublings = max(doublings, idlePullDoublings)
+		pull := req.GetPull()
+		if e.tables = pull.Tables; pull.Idle && shard.HasNoClients(l.term) || pull.Distant && hasTimeForCopies(l.term) {
+			doublings = max(doublings, harmlessPullDoublings)
 		}
 		if l.term.Now() < p.paces[req.From.Shard].brakeEnds { // With small pulls it would fall behind again at once.
 			doublings = maxPullDoublings
@@ -132,7 +133,9 @@ func (p *parent) answerPull(req *shard.Request) {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
 				to.Final.CapturedApart = l.hasFormat5()
-				to.Final.MovedOrders = l.state.MovedOrders
+				if to.Final.RecordsMoves = l.state.RecordsMoves || l.hasFormat6(); to.Final.RecordsMoves {
+					to.Final.MovedOrders = l.state.MovedOrders | l.unrecordedOrders
+				}
 				to.Final.TrailUntilMs = max(l.state.TrailLeftBehindMs, trail.Rows(trailPrefix).LastMs(l.space))
 			}
 			if req.Reserve(l.term.Rand(), min(pullCopies*e.pulled.SizeVT(), maxCharge)) {

@@ -48,13 +48,36 @@ def counts(pids: list) -> collections.Counter:
     m = collections.Counter(t=time.time())
     tcp = [l.split() for l in open("/proc/net/snmp") if l.startswith("Tcp:")]; m["seg"] = int(tcp[1][tcp[0].index("OutSegs")])
     m["steal"] = int(open("/proc/stat").readline().split()[8])
+    m["disk"] = max(int(l.split()[9]) for l in open("/proc/diskstats")) / 2048
     for p in pids:
+        m["rss"] += int(open(f"/proc/{p}/statm").read().split()[1]) / 256
         if os.path.exists(f"{K}.{p}"):
             for l in open(f"{K}.{p}"): m["c:" + l.split()[0]] += int(l.split()[1])
         for t in os.listdir(f"/proc/{p}/task"):
-            try: s = open(f"/proc/{p}/task/{t}/schedstat").read().split(); m["runq"] += int(s[1]); m["sw"] += int(s[2])
+            try: s = open(f"/proc/{p}/task/{t}/schedstat").read().split(); m["runq"] += int(s[1]); m["sw"] += int(s[2]); m["q" + t] = int(s[1]); m["loop" + t] = len(os.sched_getaffinity(int(t))) < 3
             except OSError: pass
     return m
+def seconds(o: dict, ks: str, secs: dict) -> None:
+    import hashlib, math, statistics as st
+    rows, text = [], []
+    for i, s in enumerate(o["series"]):
+        t = o["start"] + i; w = s["waits"]
+        row = dict(t=t, cpu=s["server_cpu_s"], L50=w["login"]["p50_ms"], L99=w["list"]["p99_ms"], W50=w["close"]["p50_ms"], W99=w["signup"]["p99_ms"]); rows.append(row)
+        if t in secs and t + 1 in secs:
+            a, z = secs[t], secs[t + 1]; d = lambda k: z[k] - a[k]; row["gc"] = d("c:gc")
+            runq = sum(d("q" + k[4:]) for k in z if k[:4] == "loop" and z[k] and a[k]) / 1e6
+            gaps = sorted(((d(k) / 1e3, k[3:]) for k in z if k[:3] == "c:~"), reverse=True) or [(0, "")]
+            text.append(f"{row['L99']:.0f}/{row['W99']:.0f}" + "G" * d("c:gc") + (f" s{d('c:slowsync') / 1e3:.0f} q{runq:.0f} d{d('disk'):.0f} m{d('rss'):.0f} x{d('steal') * 10} l{w['late']['p99_ms']:.0f} g{sum(g for g, _ in gaps):.0f}" + (gaps[0][1] if gaps[0][0] > 30 else "") if row["W99"] > float(os.environ.get("SPIKE", 45)) or i % 15 == 7 else ""))
+    if os.environ.get("SECONDS_"): say("  " + "|".join(text))
+    for name, v in (k.split("=") for k in ks.split(",") if "/" in k):
+        vs = v.split("/"); arm = lambda r: hashlib.md5(f"{name}{r['t']}".encode()).digest()[0] % len(vs)
+        for j in range(1, len(vs)):
+            out = []
+            for k in ("cpu", "L50", "L99", "W50", "W99"):
+                pairs = [math.log(min(y[k], 1e4) / min(x[k], 1e4)) * (1 if arm(y) else -1) for n in (1, 2) for x, y in zip(rows, rows[n:]) if {arm(x), arm(y)} == {0, j} and min(x[k], y[k]) > 0]
+                pairs = sorted(pairs)[len(pairs) // 8:len(pairs) - len(pairs) // 8]
+                out.append(f"{k}{st.mean(pairs) * 100:+.1f}~{st.stdev(pairs) / math.sqrt(len(pairs) / 4) * 100:.1f}" if len(pairs) > 3 else "")
+            say(f"  {name}={vs[j]} " + " ".join(out))
 def run(binary: str, flags: str, steps: list) -> None:
     steps = [(s + "::").split(":")[:3] for s in steps]; pass
     def knobs(i: int) -> None: open(K + "~", "w").write(steps[i][1]); os.rename(K + "~", K)
@@ -66,7 +89,7 @@ def run(binary: str, flags: str, steps: list) -> None:
             if not l: raise EOFError(last[-1:])
             last.append(l)
         return l
-    notes, last = [], []
+    notes, last, secs = [], [], {}
     try:
         until("loaded")
         pids = [p for p in sh(f"pgrep -P {b.pid}").split() if "node" in open(f"/proc/{p}/cmdline").read().split("\0")]
@@ -77,7 +100,10 @@ def run(binary: str, flags: str, steps: list) -> None:
                 seg = counts([])["seg"]; time.sleep(.1)
                 if counts([])["seg"] - seg > int(rate) * .1: break
             time.sleep(WARM); a = counts(pids)
-            if prof: sh(f"perf record -F 499 -g -o {D}/perf{i} -C {','.join(map(str, cpus))} -- sleep {SECS - 1.5}")
+            if SECS > 10:
+                end = time.time() + SECS - 1
+                while time.time() < end: time.sleep(1.03 - time.time() % 1); secs[int(time.time())] = counts(pids)
+            elif prof: sh(f"perf record -F 499 -g -o {D}/perf{i} -C {','.join(map(str, cpus))} -- sleep {SECS - 1.5}")
             else: time.sleep(SECS - 1)
             z = counts(pids); notes.append((a, z)); until("ops/s")
     except (EOFError, OSError) as e: say(f"failed {e!r}"[:300])
@@ -90,9 +116,11 @@ def run(binary: str, flags: str, steps: list) -> None:
         O = o["ops"]; L = ("login", "list"); dt = z["t"] - a["t"]; ops = o["rate"] * dt; d = lambda k: z[k] - a[k]; err = sum(v["errors"] for v in O.values())
         say(f"{int(rate) // 1000}k {ks} {o['server_cpu_us_per_op']:.0f}us g{o.get('generator_cpu_us_per_op', 0):.0f} L{O['login']['p50_ms']:.2f}/{mid('list'):.1f}/{max(O[k]['p99_ms'] for k in L):.1f} W{O['close']['p50_ms']:.1f}/{mid('signup'):.0f}/{max(O[k]['p99_ms'] for k in O if k not in L):.0f} l{o['other_waits']['late']['p99_ms']:.1f} pk{d('seg') / ops:.1f} p{d('c:toPeer') / ops:.2f}"
             + (f" ERR{err}" if err else "") + (" WRONG" if o["wrong_answers"] else "") + (f" steal{d('steal') / dt:.0f}" if d("steal") / dt > 15 else ""))
+        if os.environ.get("KOP"): say("  /kop " + " ".join(f"{k[2:]} {d(k) / ops * 1000:.3g}" for k in sorted(z) if k[:2] == "c:" and k[2] != "~" and d(k)))
         if "gaps" in ks: say("  ms/s " + " ".join(f"{k[3:]} {d(k) / dt / 1000:.0f}" for k in sorted(z, key=d, reverse=True) if k[:3] == "c:~" and d(k) / dt > 2500))
         if os.environ.get("SERIES"): say("  " + " ".join(f"{s['waits']['list']['p99_ms']:.0f}/{s['waits']['signup']['p99_ms']:.0f}" for s in o["series"]))
-        if prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
+        if SECS > 10: seconds(o, ks, secs)
+        elif prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
 if sys.argv[1] == "run": run(sys.argv[2], sys.argv[3], sys.argv[4:])
 else:
     text = open(D + "/report").read(); n = len(text) if len(text) < 1980 else text.rfind("\n", 0, 1980) + 1

@@ -233,6 +233,10 @@ func (s *Store) Run(ctx context.Context) error {
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
+		if d := time.Since(began); d > 5*time.Millisecond {
+			trial.Named("slowsync").Add(int64(d / time.Microsecond))
+		}
+		trial.Named("synctime").Add(int64(time.Since(began) / time.Microsecond))
 		s.signalAhead()
 	}
 	return nil

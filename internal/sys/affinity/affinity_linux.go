@@ -91,10 +91,11 @@ func confine(part, parts int) (release func()) {
 	own := setOf(cpus[part*len(cpus)/parts : (part+1)*len(cpus)/parts])
 	stop := keepUnlessCrowded(own, whole, func() bool { return rivals.present(whole) })
 	setSlice(shortSlice)
+	thread := unix.Gettid()
 	return func() {
 		stop()
-		setSlice(0)
-		_ = unix.SchedSetaffinity(0, whole)
+		_ = unix.SchedSetAttr(thread, &unix.SchedAttr{}, 0)
+		_ = unix.SchedSetaffinity(thread, whole)
 		runtime.UnlockOSThread()
 	}
 }

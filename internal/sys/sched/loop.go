@@ -12,6 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	_ "unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A loop is one thread with its own sockets. It runs one lane of replicas, and the first loop also runs the node's
@@ -137,6 +140,7 @@ func (p *Loop) drive(ctx context.Context) {
 	defer d.roam()
 	var pace pace
 	var slept bool
+	var nice int64
 	var scheduledAt time.Duration
 	for ctx.Err() == nil {
 		start := p.clock.Now()
@@ -161,6 +165,25 @@ func (p *Loop) drive(ctx context.Context) {
 		busy = busy && !kNoNap.On()
 		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
+		if d.release != nil && kNice.Load() != nice {
+			nice = kNice.Load()
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -int(nice))
+		}
+		if d.release != nil && kYield.On() && now-scheduledAt > 6*time.Millisecond && writeBarrier.enabled == false {
+			scheduledAt = now
+			before := unix.Gettid()
+			runtime.UnlockOSThread()
+			goyield()
+			runtime.LockOSThread()
+			cYield.Add(1)
+			if unix.Gettid() != before {
+				cMoved.Add(1)
+				_ = unix.Setpriority(unix.PRIO_PROCESS, before, 0)
+				nice = 0
+				d.roam()
+				d.release = p.Confine()
+			}
+		}
 		if busy {
 			if left := start + cycle - now; left > 0 && kSpin.On() {
 				for p.clock.Now() < start+cycle {
@@ -280,7 +303,7 @@ func (p *Loop) mark() {
 		return
 	}
 	now := p.clock.Now()
-	if d := now - p.markedAt; d > 400*time.Microsecond && p.markedAt != 0 && d < time.Second {
+	if d := now - p.markedAt; d > kGaps.Micros() && p.markedAt != 0 && d < time.Second {
 		var pcs [2]uintptr
 		runtime.Callers(2, pcs[:])
 		frames := runtime.CallersFrames(pcs[:])
@@ -291,4 +314,16 @@ func (p *Loop) mark() {
 		trial.Named("~" + strings.TrimSuffix(path.Base(f.File), ".go") + strconv.Itoa(f.Line)).Add(int64(d / time.Microsecond))
 	}
 	p.markedAt = now
+}
+
+var kNice, kYield, cYield, cMoved = trial.New("nice", 0), trial.New("yield", 0), trial.NewCounter("yield"), trial.NewCounter("moved")
+
+//go:linkname goyield runtime.goyield
+func goyield()
+
+//go:linkname writeBarrier runtime.writeBarrier
+var writeBarrier struct {
+	enabled bool
+	pad     [3]byte
+	alignme uint64
 }

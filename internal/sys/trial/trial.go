@@ -2,7 +2,9 @@
 package trial
 
 import (
+	"crypto/md5"
 	"os"
+	"runtime/metrics"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,6 +38,9 @@ func read() {
 	set := map[string]int64{}
 	for _, f := range strings.Split(string(b), ",") {
 		name, v, _ := strings.Cut(f, "=")
+		if either := strings.Split(v, "/"); len(either) > 1 { // It changes each second.
+			v = either[int(md5.Sum([]byte(name + strconv.FormatInt(time.Now().Unix(), 10)))[0])%len(either)]
+		}
 		set[name], _ = strconv.ParseInt(v, 10, 64)
 	}
 	knobs.Range(func(name, k any) bool {
@@ -51,7 +56,8 @@ func read() {
 func init() {
 	if os.Getenv("LL_KNOBS") != "" {
 		go func() {
-			for range time.Tick(100 * time.Millisecond) {
+			for {
+				time.Sleep(time.Until(time.Now().Truncate(time.Second / 4).Add(time.Second / 4)))
 				read()
 				dump()
 			}
@@ -74,6 +80,9 @@ func NewCounter(name string) *Counter {
 
 func dump() {
 	var b []byte
+	gc := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(gc)
+	Named("gc").Store(int64(gc[0].Value.Uint64()))
 	counters.Range(func(name, c any) bool {
 		b = append(b, name.(string)+" "+strconv.FormatInt(c.(*Counter).Load(), 10)+"\n"...)
 		return true

@@ -123,5 +123,5 @@ def run(binary: str, flags: str, steps: list) -> None:
         elif prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
 if sys.argv[1] == "run": run(sys.argv[2], sys.argv[3], sys.argv[4:])
 else:
-    text = open(D + "/report").read(); n = len(text) if len(text) < 1980 else text.rfind("\n", 0, 1980) + 1
-    print(" " * 2000 + "\n" + text[:n]); open(D + "/report", "w").write(text[n:])
+    text = open(D + "/report").read(); n = 1980
+    print(text[:n]); open(D + "/report", "w").write(text[n:])

@@ -140,7 +140,7 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 		d = &batch{node: node}
 		p.batches[node] = d
 	}
-	patience := patienceOf(e)
+	patience := p.patienceOf(e)
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
 		d.patience = patience
@@ -152,13 +152,23 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	d.frame = appendEnvelope(d.frame, e, size)
 }
 
-// routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
-const routinePatience = 50 * time.Millisecond
+const (
+	// routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
+	routinePatience = 50 * time.Millisecond
+	// A lane that works for over loadedShare of the time lets the steps of writes wait for the packets of its lookups,
+	// which come about that often anyway. journal/speed/packets-of-a-busy-lane.md has the measurements.
+	loadedShare, loadedPatience = 0.55, 500 * time.Microsecond
+)
 
 // patienceOf says how long an envelope may wait for others to share a packet with.
-func patienceOf(e *wire.Envelope) time.Duration {
-	if !isUrgent(e) && e.GetRequest().Priority() == wire.Routine {
+func (p *endpoint) patienceOf(e *wire.Envelope) time.Duration {
+	switch {
+	case isUrgent(e):
+		return 0
+	case e.GetRequest().Priority() == wire.Routine:
 		return routinePatience
+	case p.lane.Load() > loadedShare:
+		return loadedPatience
 	}
 	return 0
 }

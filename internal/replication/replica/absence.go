@@ -69,7 +69,7 @@ func (t *term) stepDownUnlessConfirmed() {
 		t.confirmBy = now + unconfirmedFor
 		t.wantRound()
 		t.confirmRound = t.rounds.round + 1
-	case t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= t.confirmRound }):
+	case t.confirmedByMajority(t.confirmRound):
 		t.confirmBy = 0
 	case now >= t.confirmBy:
 		t.r.stepDown(cause.StepDownUnconfirmed)

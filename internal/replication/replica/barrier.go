@@ -16,7 +16,7 @@ import (
 // A barrier is Raft's ReadIndex. On a leader: note the commit index, hear from a majority that no
 // later term has begun, and wait until that index is applied. We do not use the Raft library's
 // ReadIndex, which would wait for the lane on every replica. All the reads of one turn share a round, and all
-// shards' rounds share a frame.
+// shards' rounds share a frame. Most rounds go only to as many followers as they need (quick.go).
 //
 // There is no leader lease, since a paused leader could not tell that it had run out. An index shard's rounds also
 // bring it other nodes' clocks (clocks.go).
@@ -32,6 +32,7 @@ type rounds struct {
 	wanted  bool
 	// timedFrom is the first round that asked for clocks, or 0.
 	timedFrom uint64
+	quick     quickFollowers
 }
 
 type barrierRound struct {
@@ -82,8 +83,9 @@ func (t *term) startRound() {
 		c.timedFrom = cmp.Or(c.timedFrom, c.round)
 		t.chooseOutsiders()
 	}
+	all := t.chooseAsked(c.sentAt)
 	for _, v := range r.voters() {
-		if v.Replica != r.id {
+		if v.Replica != r.id && (all || t.follower(v.Replica).quick) {
 			t.sendRound(v.Node, v.Replica)
 		}
 	}
@@ -99,7 +101,7 @@ func (t *term) startRound() {
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
 	c.waiting = slices.DeleteFunc(c.waiting, func(b barrierRound) bool { return b.req != nil && b.req.Answered() })
-	if t.clocks.InUse(now) && !t.clocks.local && now-c.sentAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
+	if t.clocks.InUse(now) && !t.clocks.local && now-c.quick.allAskedAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}
 }
@@ -147,9 +149,13 @@ func (t *term) roundAnswered(from api.NodeID, m *wire.ReadIndex) {
 	t.releaseBarriers()
 }
 
+func (t *term) confirmedByMajority(round uint64) bool {
+	return t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= round })
+}
+
 // pass reports whether enough nodes have answered a round, and if so has the leader go by their clocks.
 func (t *term) pass(round uint64) bool {
-	if !t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= round }) {
+	if !t.confirmedByMajority(round) {
 		return false
 	}
 	if from := t.rounds.timedFrom; from == 0 || round < from {
@@ -171,6 +177,7 @@ func (t *term) releaseBarriers() {
 				return
 			}
 			passed = first.round
+			t.noteQuick()
 		}
 		fifo.Pop(&c.waiting)
 		invariant.Check(t.r.applied.Term == t.number || t.standstill != nil, "a leader reads only once it has applied every earlier term, or knows what those leave undecided")

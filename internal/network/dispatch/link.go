@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 const (
@@ -229,7 +230,7 @@ func (l *link) check() (suspected bool) {
 	quiet, next := now-l.quietSince, now+half
 	l.watching = l.hangUp != nil && l.owes()
 	nodeSilentAt := time.Duration(l.nodeSpokeAt().Load()) + half
-	borne := now < nodeSilentAt && quiet/loneSilences < l.owner.config.Silence
+	borne := kBorne.On() && now < nodeSilentAt && quiet/loneSilences < l.owner.config.Silence
 	l.behind.Store(l.watching && quiet >= half && !borne && l.hasUnread())
 	switch {
 	case !l.watching:
@@ -389,3 +390,5 @@ func (l *link) fail(node *api.Node, cause error) {
 		l.failure = err
 	}
 }
+
+var kBorne = trial.New("borne", 1)

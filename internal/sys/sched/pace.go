@@ -44,6 +44,10 @@ func (p *pace) cycle() time.Duration {
 		return kCycle.Micros()
 	}
 	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
+	if kLight.On() {
+		return shortCycle + time.Duration(share(0.75, 0.88)*float64(longCycle-shortCycle)) +
+			time.Duration(share(0.88, 0.96)*float64(longestCycle-longCycle))
+	}
 	return shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
 		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
 }
@@ -61,3 +65,5 @@ func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	}
 	return end < p.busyUntil && p.empty < emptyCycles
 }
+
+var kLight = trial.New("light", 0)

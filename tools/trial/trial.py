@@ -100,7 +100,7 @@ def run(binary: str, flags: str, steps: list) -> None:
                 seg = counts([])["seg"]; time.sleep(.1)
                 if counts([])["seg"] - seg > int(rate) * .1: break
             time.sleep(WARM); a = counts(pids)
-            if SECS > 10:
+            if SECS > 25:
                 end = time.time() + SECS - 1
                 while time.time() < end: time.sleep(1.03 - time.time() % 1); secs[int(time.time())] = counts(pids)
             elif prof: sh(f"perf record -F 499 -g -o {D}/perf{i} -C {','.join(map(str, cpus))} -- sleep {SECS - 1.5}")
@@ -119,7 +119,7 @@ def run(binary: str, flags: str, steps: list) -> None:
         if os.environ.get("KOP"): say("  /kop " + " ".join(f"{k[2:]} {d(k) / ops * 1000:.3g}" for k in sorted(z) if k[:2] == "c:" and k[2] != "~" and d(k)))
         if "gaps" in ks: say("  ms/s " + " ".join(f"{k[3:]} {d(k) / dt / 1000:.0f}" for k in sorted(z, key=d, reverse=True) if k[:3] == "c:~" and d(k) / dt > 2500))
         if os.environ.get("SERIES"): say("  " + " ".join(f"{s['waits']['list']['p99_ms']:.0f}/{s['waits']['signup']['p99_ms']:.0f}" for s in o["series"]))
-        if SECS > 10: seconds(o, ks, secs)
+        if SECS > 25: seconds(o, ks, secs)
         elif prof: profile(f"{D}/perf{i}", o["rate"] * (SECS - 1.5), set(pids), prof == "P")
 if sys.argv[1] == "run": run(sys.argv[2], sys.argv[3], sys.argv[4:])
 else:

@@ -57,6 +57,8 @@ type RestoreOptions struct {
 	Progress func(step string, done, total int64)
 	// Resuming is told if the moment is that of an interrupted run, and so may not be the last.
 	Resuming func(at time.Time)
+	// follower, unless 0, makes the tables for a standby.
+	follower uint64
 }
 
 // RestoreWorkers is the default of RestoreOptions.Workers. Each mostly waits for the cluster, and holds about 20 MB.
@@ -105,7 +107,7 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 		if err != nil || failure != nil && view.History().CatalogEra() == *r.era {
 			return Restored{}, cmp.Or(failure, err)
 		}
-		if !version.Lacks(view.Format, version.Format5) {
+		if version.Has(view.Format, version.CursorIdentities) {
 			r.era = new(view.History().CatalogEra())
 		}
 		restored, err := r.serve(ctx, targets)
@@ -257,7 +259,7 @@ func (r *restore) changeUnfinished(ctx context.Context, t *target, req *api.Alte
 		if !made.GetRestoring() {
 			return nil
 		}
-		if !version.Lacks(view.Format, version.Format5) {
+		if version.Has(view.Format, version.ConditionalAlters) {
 			req.IfTable = made.Id
 		}
 		if _, err := r.client.Alter(ctx, req); !errors.Is(err, client.ErrNoIndex) {

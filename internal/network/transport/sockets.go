@@ -124,6 +124,9 @@ func (s *Sockets) Flush() time.Duration {
 	cClient.Add(int64(clients))
 	// The smaller group goes first, so that neither a lookup's answer waits for many
 	// peers nor Raft for the answers to a whole group of writes.
+	if kLifo.On() {
+		slices.Reverse(due[:clients])
+	}
 	first, second := due[:clients], due[clients:]
 	if len(first) > len(second) {
 		first, second = second, first
@@ -168,3 +171,5 @@ func (s *Sockets) takeDue(due []flusher) (_ []flusher, clients int, next time.Du
 }
 
 var cPeer, cClient = trial.NewCounter("toPeer"), trial.NewCounter("toCli")
+
+var kLifo = trial.New("lifo", 0)

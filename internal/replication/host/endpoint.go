@@ -128,6 +128,14 @@ func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) 
 
 // Send encodes an envelope at once, unless it is for this node.
 func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
+	patience := patienceOf(e)
+	if patience == 0 && !isUrgent(e) && p.lane.Load() > 0.55 {
+		patience = kHold.Micros()
+	}
+	p.sendPatiently(node, e, patience)
+}
+
+func (p *endpoint) sendPatiently(node api.NodeID, e *wire.Envelope, patience time.Duration) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
@@ -141,7 +149,6 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 		d = &batch{node: node}
 		p.batches[node] = d
 	}
-	patience := p.patienceOf(e)
 	if len(d.frame) == 0 {
 		p.filled = append(p.filled, d)
 		d.patience = patience
@@ -153,23 +160,13 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	d.frame = appendEnvelope(d.frame, e, size)
 }
 
-const (
-	// routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
-	routinePatience = 50 * time.Millisecond
-	// A lane that works for over loadedShare of the time lets the steps of writes wait for the packets of its lookups,
-	// which come about that often anyway. journal/speed/packets-of-a-busy-lane.md has the measurements.
-	loadedShare, loadedPatience = 0.55, 500 * time.Microsecond
-)
+// routinePatience is about the longest that a change takes to reach its index, if nobody waits for it.
+const routinePatience = 50 * time.Millisecond
 
 // patienceOf says how long an envelope may wait for others to share a packet with.
-func (p *endpoint) patienceOf(e *wire.Envelope) time.Duration {
-	switch {
-	case isUrgent(e):
-		return 0
-	case e.GetRequest().Priority() == wire.Routine:
+func patienceOf(e *wire.Envelope) time.Duration {
+	if !isUrgent(e) && e.GetRequest().Priority() == wire.Routine {
 		return routinePatience
-	case p.lane.Load() > loadedShare:
-		return kHold.Micros()
 	}
 	return 0
 }
@@ -281,4 +278,4 @@ func (p *endpoint) newCall(from api.NodeID, e *wire.Envelope) (req *shard.Reques
 	})
 }
 
-var kHold = trial.New("hold", 500)
+var kHold = trial.New("hold", 0)

@@ -10,19 +10,23 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A barrier is Raft's ReadIndex. On a leader: note the commit index, hear from a majority that no
 // later term has begun, and wait until that index is applied. We do not use the Raft library's
 // ReadIndex, which would wait for the lane on every replica. All the reads of one turn share a round, and all
-// shards' rounds share a frame. Most rounds go only to as many followers as they need (quick.go).
+// shards' rounds share a frame.
 //
 // There is no leader lease, since a paused leader could not tell that it had run out. An index shard's rounds also
 // bring it other nodes' clocks (clocks.go).
 
 // A round is repeated after this long, in case it was lost.
 const roundRetry = 100 * time.Millisecond
+
+// An invalidation holds up only its own write. So it waits for a lookup's round until this long after the last one.
+const sharedRoundWait = 1500 * time.Microsecond
 
 type rounds struct {
 	// In order of round and of index. Open requests bound it.
@@ -32,7 +36,9 @@ type rounds struct {
 	wanted  bool
 	// timedFrom is the first round that asked for clocks, or 0.
 	timedFrom uint64
-	quick     quickFollowers
+	// shareUntil is when invalidations stop waiting for the next lookup.
+	shareUntil time.Duration
+	timerSet   bool
 }
 
 type barrierRound struct {
@@ -51,10 +57,28 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		return
 	}
 	req.Timeline.Await(shard.AwaitsReplicas, t.r.set.Lane)
-	t.afterRound(done)
-	if waiting := t.rounds.waiting; req.ForClient() {
-		waiting[len(waiting)-1].req = req
+	if req.GetFeed() != nil && t.Now() < t.rounds.shareUntil {
+		t.afterSharedRound(done)
+		return
 	}
+	t.afterRound(done)
+	if c := &t.rounds; req.ForClient() {
+		c.waiting[len(c.waiting)-1].req, c.shareUntil = req, t.Now()+sharedRoundWait
+	}
+}
+
+// afterSharedRound is afterRound for a caller that can wait for somebody else to want one.
+func (t *term) afterSharedRound(done func()) {
+	c := &t.rounds
+	if c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done}); c.timerSet {
+		return
+	}
+	c.timerSet = true
+	t.After(c.shareUntil-t.Now(), func() {
+		if c.timerSet = false; len(c.waiting) > 0 && c.waiting[len(c.waiting)-1].round > c.round {
+			t.wantRound()
+		}
+	})
 }
 
 func (t *term) afterRound(done func()) {
@@ -83,14 +107,14 @@ func (t *term) startRound() {
 		c.timedFrom = cmp.Or(c.timedFrom, c.round)
 		t.chooseOutsiders()
 	}
-	all := t.chooseAsked(c.sentAt)
+	patient := t.patientFollower()
 	for _, v := range r.voters() {
-		if v.Replica != r.id && (all || t.follower(v.Replica).quick) {
-			t.sendRound(v.Node, v.Replica)
+		if v.Replica != r.id {
+			t.sendRound(v.Node, v.Replica, v.Replica == patient && kThrift.On())
 		}
 	}
 	for _, node := range t.clocks.outsiders {
-		t.sendRound(node, 0)
+		t.sendRound(node, 0, false)
 	}
 	t.follower(r.id).confirmed = c.round
 	t.releaseBarriers()
@@ -101,7 +125,7 @@ func (t *term) startRound() {
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
 	c.waiting = slices.DeleteFunc(c.waiting, func(b barrierRound) bool { return b.req != nil && b.req.Answered() })
-	if t.clocks.InUse(now) && !t.clocks.local && now-c.quick.allAskedAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
+	if t.clocks.InUse(now) && !t.clocks.local && now-c.sentAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}
 }
@@ -137,6 +161,7 @@ func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	default:
 		f := t.follower(m.From)
 		f.confirmed = max(f.confirmed, m.Round)
+		t.thrift.rounds.answered(m.From, m.Round, t.Now())
 		t.roundAnswered(from, m)
 	}
 }
@@ -149,13 +174,9 @@ func (t *term) roundAnswered(from api.NodeID, m *wire.ReadIndex) {
 	t.releaseBarriers()
 }
 
-func (t *term) confirmedByMajority(round uint64) bool {
-	return t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= round })
-}
-
 // pass reports whether enough nodes have answered a round, and if so has the leader go by their clocks.
 func (t *term) pass(round uint64) bool {
-	if !t.confirmedByMajority(round) {
+	if !t.majority(func(id api.ReplicaID) bool { return t.follower(id).confirmed >= round }) {
 		return false
 	}
 	if from := t.rounds.timedFrom; from == 0 || round < from {
@@ -177,10 +198,11 @@ func (t *term) releaseBarriers() {
 				return
 			}
 			passed = first.round
-			t.noteQuick()
 		}
 		fifo.Pop(&c.waiting)
 		invariant.Check(t.r.applied.Term == t.number || t.standstill != nil, "a leader reads only once it has applied every earlier term, or knows what those leave undecided")
 		first.done()
 	}
 }
+
+var kThrift = trial.New("thrift", 1)

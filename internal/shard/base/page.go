@@ -105,7 +105,7 @@ func (r *reads) query(req *shard.Request) {
 		req.Fail(schema.CursorCrossed(req.GetQuery().Index, len(req.GetQuery().Tokens) > 0))
 		return
 	}
-	p.Finish(pg.QueryReply, pg.end, stamp, r.term.View().Format)
+	p.Finish(pg.QueryReply, pg.end, stamp)
 	r.send(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
 		return bytes.HasPrefix(changed, p.Value)
 	})
@@ -257,7 +257,7 @@ func (m *machine) prefetchPage(req *shard.Request) func(kv.Reader) {
 		rows, size = maxExaminedRows, maxExaminedBytes
 	}
 	return func(r kv.Reader) {
-		examined := 0
+		rows, size, examined := rows, size, 0
 		o.scanRows(r, p, func(key, row []byte) bool {
 			if o.local {
 				row = r.Get(append([]byte{recordPrefix}, o.RecordKey(key)...))

@@ -2,6 +2,7 @@ package base
 
 import (
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -35,7 +36,7 @@ func (l *leader) endPermit(index api.ShardID) {
 // permitFor returns the number under which a write's next claims may be granted early, or 0. That is only for the last claim
 // of a single write. A new leader of the index shard waits for the write, which must not then wait for another claim, or for a home.
 func (l *leader) permitFor(w *write) uint64 {
-	if len(w.claims) > 1 || w.inTransaction || w.claimsAgain || !l.hasFormat6() {
+	if len(w.claims) > 1 || w.inTransaction || w.claimsAgain || !l.mayUse(version.EarlyGrants) {
 		return 0
 	}
 	if f := l.feeder.feeds[w.claims[0].Shard]; f != nil && f.permit != 0 {

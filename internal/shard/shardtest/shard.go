@@ -36,6 +36,8 @@ type Shard struct {
 	MajorityGivenUp bool
 	// NoClients says that its lane has none, where it usually counts as having some.
 	NoClients bool
+	// Load is that of its lane.
+	Load float64
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
 	// Busy is how long a request's work waits for its turn on the lane.
@@ -414,8 +416,6 @@ func (t *term) Adopt(req *shard.Request) { t.served = append(t.served, req) }
 func (t *term) Number() api.Term { return t.number }
 
 func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
-
-func (t *term) GivenUpBy() uint64 { return 0 }
 
 func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
 

@@ -252,7 +252,7 @@ func (s *Store) linger() {
 	s.mu.Lock()
 	lingers := s.mu.next.lingers
 	s.mu.Unlock()
-	if lingers {
+	if lingers && kLinger.On() {
 		sched.Nap(lingerFor)
 	}
 }
@@ -397,3 +397,5 @@ func (s *Store) read(e slot) (record, error) {
 }
 
 var cSyncs, kSyncGap = trial.NewCounter("sync"), trial.New("syncgap", 0)
+
+var kLinger = trial.New("linger", 1)

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -140,6 +141,8 @@ func (s *Set) crowded() bool { return len(s.awake) > crowd }
 
 // tickReplicas ticks those that are due, in the order of their shards, and lets the idle ones sleep.
 func (s *Set) tickReplicas() {
+	s.tickSome()
+	s.tickedAt = s.Lane.Now()
 	s.wakeDue()
 	now, turns := s.Lane.Now(), crowd
 	if s.crowded() {
@@ -166,15 +169,27 @@ func (s *Set) tickReplicas() {
 	})
 	s.Counters.Ticks.Add(uint64(len(due)))
 	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
-	for _, r := range due {
+	s.awake, s.unticked = append(s.awake, due...), due
+	s.tickSome()
+}
+
+func (s *Set) tickSome() {
+	began := s.Lane.Now()
+	for len(s.unticked) > 0 {
+		r := s.unticked[0]
+		s.unticked = s.unticked[1:]
 		if !r.closed {
 			r.pressed, r.unreported = false, true
 			r.tick()
 		}
-		if !r.closed && !r.sleepIfIdle() {
-			s.awake = append(s.awake, r)
+		if r.closed || r.sleepIfIdle() {
+			s.awake = slices.DeleteFunc(s.awake, func(o *replica) bool { return o == r })
 		}
 		s.Lane.Yield()
+		if kSpread.On() && s.Lane.Now()-began > kSpread.Micros() && s.Lane.Now()-s.tickedAt < shard.TickInterval/2 {
+			s.Lane.After(0, s.tickSome)
+			return
+		}
 	}
 }
 
@@ -353,3 +368,5 @@ func (r *replica) doubtLeader() {
 	}
 	r.send(r.nodeOf(r.leader), out.raftEnvelope())
 }
+
+var kSpread = trial.New("spread", 0)

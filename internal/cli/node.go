@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 func nodeCommand() *cobra.Command {
@@ -200,6 +201,7 @@ func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	memory.PaceCollector(cfg.MemoryBytes)
 	// These end with the process.
 	go touchPages(ctx)
+	go collectEachSecond(runtime.GOMAXPROCS(0))
 	go memory.CollectEarly(ctx)
 	go memory.ReleaseWhenIdle(ctx, cfg.MemoryBytes)
 }
@@ -258,4 +260,20 @@ func (b *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
 	*b = byteSize(n)
 	return err
+}
+
+var kGC, kProcs = trial.New("gc", 0), trial.New("procs", 0)
+
+func collectEachSecond(procs int) {
+	for {
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1300 * time.Millisecond)))
+		if kGC.On() {
+			if n := procs - int(kProcs.Load()); n != runtime.GOMAXPROCS(0) {
+				runtime.GOMAXPROCS(n)
+			}
+			began := time.Now()
+			runtime.GC()
+			trial.Named("gctime").Add(int64(time.Since(began) / time.Microsecond))
+		}
+	}
 }

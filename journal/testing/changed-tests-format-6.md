@@ -73,6 +73,10 @@ campaigns go unanswered meanwhile. Their backoff grew to a second, so the one wi
 A replica that needs such a voter now campaigns every 150 to 300 ms. In six simulated restarts the last shard was led after 2.15 to 2.25 s, against 2.25 to 2.55 s.
 `TestARestartBesideADeadNodeCostsLittleMoreThanItsChallenge` fails at three of its six seeds without that.
 
+**That change made `TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator` fail,** at 6 of 40 values of `-shift` and at its own seeds, where it had failed at 1 of 40. Its staging was wrong. The fault that keeps a shard's log from the first
+machine also drops the catalog's answers, so that machine's absence ended only if it happened to lead the catalog when it asked. Otherwise both were absent at the second reboot, which is a documented wait.
+The test now lets those answers through, and demands that the absence has ended. Its seeds, times and verdict are the same. **The reviewer wrote this change, so somebody else must check it.**
+
 ### Looser, with the rule that they test
 
 | Change | Verdict |

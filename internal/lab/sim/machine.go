@@ -60,6 +60,8 @@ type machine struct {
 	wallError    time.Duration
 	// stranded, unless 0, is a shard of whose log the machine hears nothing, or everyShard.
 	stranded api.ShardID
+	// hearsCatalog lets the catalog's answers through to a stranded machine, which otherwise misses those too.
+	hearsCatalog bool
 	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
 	parted api.ShardID
 	// astray says that its disk is of a history that the others have been rolled back from, and may have left.

@@ -114,8 +114,11 @@ func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
 		w.sleep(time.Second)
 		first.crash(true)
 		first.disk, first.stranded = old, w.view.TableNamed(orders).Ranges[0].Shard
+		first.hearsCatalog = true // Until the catalog has answered it, its reboot is not over, and the two would not be in turn.
 		first.boot()
-		w.sleep(3 * time.Second)
+		if w.sleep(3 * time.Second); first.process.host.WasAbsent() {
+			w.fail("the first has yet to end its absence")
+		}
 		second.reboot()
 		first.stranded = 0
 		w.sleep(time.Second)

@@ -15,8 +15,8 @@ import (
 )
 
 // Demote stops a cluster's writes, and returns once a backup has all that it took. It returns that backup's last cut.
-// It may be run again after any failure, and beside a backup that follows.
-func Demote(ctx context.Context, c *client.Client, s store.Store, options Options) (time.Time, error) {
+// It may be run again after any failure, and beside a backup that follows. The place is as in FollowOptions.
+func Demote(ctx context.Context, c *client.Client, s store.Store, place string, options Options) (time.Time, error) {
 	b, err := Open(ctx, c, s, options) // A wrong place stops no writes.
 	if err != nil {
 		return time.Time{}, err
@@ -48,7 +48,7 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, options Option
 		err = b.Cut(ctx)
 	}
 	if err == nil {
-		err = demote(view, s.String())
+		err = demote(view, place)
 	}
 	if err != nil {
 		return unfinished(err)
@@ -96,6 +96,10 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 	case following == nil && role.GetDemotion() == nil: // An earlier run may not have waited for every shard.
 		promote.Epoch--
 	case following == nil:
+		if err := callOff(ctx, role.Demotion, options); err != nil {
+			return Promoted{}, fmt.Errorf("%w\nThe backup still says that it has every write. If it is elsewhere, give --from; "+
+				"to take writes all the same, add --without-backup", err)
+		}
 	case options.WithoutBackup:
 		if options.AcceptPartialCut {
 			break
@@ -124,6 +128,23 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 		}
 	}
 	return promoted, nil
+}
+
+// callOff takes a demotion out of its backup, before there are writes which that lacks. No further cut may be coming to do so.
+func callOff(ctx context.Context, demotion *api.Demotion, options PromoteOptions) error {
+	place := cmp.Or(options.Place, demotion.SavedAt)
+	if place == "" || options.WithoutBackup {
+		return nil
+	}
+	s, err := options.Open(place)
+	for again := err == nil; again; again = errors.Is(err, store.ErrChanged) && ctx.Err() == nil {
+		var m *archive.Manifest
+		if m, err = archive.Load(ctx, s); err == nil && m.DemotedUs == demotion.SinceUs {
+			m.DemotedUs = 0
+			err = m.Save(ctx, s)
+		}
+	}
+	return err
 }
 
 // checkWhole is for a standby whose backup cannot be read.

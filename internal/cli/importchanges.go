@@ -33,7 +33,7 @@ func (r *remote) importChanges(ctx context.Context, table *api.Table, in *import
 	if err != nil {
 		return err
 	}
-	changes := cdc.Import{Client: r.Client, Table: table, Format: in.format, Refused: func(line int64, reason error) {
+	changes := cdc.Import{Client: r.Client, Table: table, Format: in.format, Warn: func(line int64, reason error) {
 		fmt.Fprintf(r.notes, "line %d: %v\n", line, reason)
 	}}
 	counts, err := changes.Run(ctx, input)

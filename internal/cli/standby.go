@@ -96,7 +96,7 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 				r.say("This cluster takes writes again: %s.", list(promoted.Tables))
 				return
 			case promoted.Planned:
-				r.say("Promoted with every write of the other cluster, which was demoted. Taking writes: %s.", list(promoted.Tables))
+				r.say("Promoted with every write of the other cluster up to its demotion, as of %s. Taking writes: %s.", moment(promoted.At), list(promoted.Tables))
 			default:
 				r.say("Promoted as of %s. Taking writes: %s.", moment(promoted.At), list(promoted.Tables))
 				r.say("The other cluster was not demoted, and any later writes are only there. Keep it from its clients, and demote it when you can.")
@@ -121,7 +121,11 @@ standby then loses nothing. The tables can still be read. Run again after a cras
 		if err != nil {
 			return err
 		}
-		cut, err := backup.Demote(ctx, r.Client, place, backup.Options{Warn: warnTo(r.notes)})
+		named, err := lastingPlace(cmd.Flags().Lookup("to").Value.String())
+		if err != nil {
+			return fmt.Errorf("--to: %w", err)
+		}
+		cut, err := backup.Demote(ctx, r.Client, place, named, backup.Options{Warn: warnTo(r.notes)})
 		if err != nil {
 			return err
 		}

@@ -477,20 +477,29 @@ func TestADemotionCanBeUndone(t *testing.T) {
 	stop := p.follow(p.place, backup.FollowOptions{})
 	p.catchUp()
 	p.check(stop())
-	_, err := backup.Demote(ctx, p.Client, p.place, backup.Options{})
+	_, err := backup.Demote(ctx, p.Client, p.place, p.place.String(), backup.Options{})
 	p.check(err)
 	_, err = p.Table("accounts").Put(ctx, account{1, "a", ""})
 	p.refused(err, "has been demoted")
 	p.refused(p.Table("more").Create(ctx, client.TableSpec{Key: []string{"id"}}), "has been demoted")
-	_, err = backup.Promote(ctx, p.Client, backup.PromoteOptions{})
+	retry := &api.WriteRequest{Table: "accounts", RequestId: client.NewRequestID(), Retry: true}
+	retry.Fields, _ = record.Marshal(account{1, "a", ""})
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if _, err = p.Write(brief, retry); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("a retry of a write that the other cluster may have made gave %v", err)
+	}
+
+	t.Log("The backup makes no further cut.")
+	want := p.read("accounts")
+	_, err = backup.Promote(ctx, p.Client, backup.PromoteOptions{Open: store.Open})
 	p.check(err)
 	p.put("accounts", account{1, "a", ""})
-	p.cut()
 	promoted, err := p.promote(backup.PromoteOptions{})
 	if p.check(err); promoted.Planned {
 		t.Error("the promotion passes for a planned one")
 	}
-	p.standby.has("accounts", p.read("accounts"))
+	p.standby.has("accounts", want)
 }
 
 func newSecureRig(t *testing.T) rig {
@@ -554,7 +563,7 @@ func TestAPIKeysAndTheirRevocationsComeAlong(t *testing.T) {
 	s.takesKeys(false, old, leaked)
 
 	t.Log("The first cluster becomes the standby, and loses the keys that the second has revoked.")
-	_, err := backup.Demote(t.Context(), p.Client, p.place, backup.Options{})
+	_, err := backup.Demote(t.Context(), p.Client, p.place, p.place.String(), backup.Options{})
 	p.check(err)
 	_, err = p.promote(backup.PromoteOptions{})
 	p.check(err)

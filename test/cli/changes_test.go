@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
@@ -243,10 +245,28 @@ func faultyChanges(s shell) {
 	s.ok(command, "Applied 1 ")
 	s.hasEmails("faults", map[int]string{1: "a", 3: "later", 4: "logged"})
 
-	s.Log("Only the result of a swap is given.")
-	s.save("events", []sourceWrite{{30, 3, "logged"}, {31, 4, "later"}}, sourceWrite.ofPostgres)
-	s.ok(command, "Applied 2 ")
+	s.Log("Only the result of a swap is given, by a pipe that stays open. So is a change that cannot be made.")
+	piped := s.command("import faults --changes --format debezium")
+	in, _ := piped.StdinPipe() // These fail only once it has started.
+	notes, _ := piped.StderrPipe()
+	if err := piped.Start(); err != nil {
+		s.Fatal(err)
+	}
+	for _, w := range []sourceWrite{{30, 3, "logged"}, {31, 4, "later"}, {32, 5, "a"}} {
+		fmt.Fprintln(in, w.ofPostgres())
+	}
+	fmt.Fprintln(in, "null")
+	giveUp := time.AfterFunc(time.Minute, func() { in.Close() })
+	defer giveUp.Stop()
+	for lines := bufio.NewScanner(notes); !strings.HasPrefix(lines.Text(), "line 3: it is held back"); {
+		if !lines.Scan() {
+			s.Fatal("it has not named the change that is held back")
+		}
+	}
 	s.hasEmails("faults", map[int]string{1: "a", 3: "logged", 4: "later"})
+	if in.Close(); piped.Wait() == nil {
+		s.Error("it has succeeded without that change")
+	}
 
 	s.ok("table drop faults --yes", "")
 	s.ok("table create faults", "")

@@ -49,6 +49,9 @@ type Change struct {
 	key  string
 	// refusal, unless nil, is what is wrong with it.
 	refusal error
+	// duplicate is why it waits, and told says that the user has heard of that.
+	duplicate error
+	told      bool
 }
 
 var formats = map[string]func(text []byte) ([]Change, error){"dynamodb": fromDynamoDB, "debezium": fromDebezium}
@@ -65,8 +68,8 @@ type Import struct {
 	Client *client.Client
 	Table  *api.Table
 	Format string
-	// Refused is told of each change that is left out for a fault. Its calls do not overlap.
-	Refused func(line int64, reason error)
+	// Warn is told of each change that is left out for a fault, or held back while the input is quiet. Its calls do not overlap.
+	Warn func(line int64, reason error)
 
 	counts Counts
 	source string
@@ -88,15 +91,23 @@ func (im *Import) Run(ctx context.Context, input io.Reader) (Counts, error) {
 		defer close(changes)
 		malformed = im.read(ctx, input, changes)
 	}()
-	for more := true; more; {
+	var err error
+	for more := true; more && err == nil; {
 		var batch []*Change
 		batch, more = nextBatch(ctx, changes)
-		if err := cmp.Or(ctx.Err(), im.applyBatch(ctx, batch)); err != nil {
-			return im.counts, err
+		err = cmp.Or(ctx.Err(), im.applyBatch(ctx, batch))
+		// Somebody may take a quiet pipe's last change as the sign that all have been applied.
+		if err == nil && len(changes) == 0 {
+			err = im.applyWaiting(ctx, more)
 		}
 	}
-	err := im.applyWaiting(ctx)
-	return im.counts, cmp.Or(err, malformed)
+	for _, c := range im.waiting {
+		im.refuse(c, c.duplicate)
+	}
+	if err != nil {
+		return im.counts, err
+	}
+	return im.counts, malformed
 }
 
 func (im *Import) read(ctx context.Context, input io.Reader, into chan<- *Change) error {
@@ -154,13 +165,7 @@ func nextBatch(ctx context.Context, changes <-chan *Change) (batch []*Change, mo
 
 func (im *Import) refuse(c *Change, reason error) {
 	im.counts.Refused++
-	im.Refused(c.line, reason)
-}
-
-func (im *Import) refuseAll(changes []*Change, reason error) {
-	for _, c := range changes {
-		im.refuse(c, reason)
-	}
+	im.Warn(c.line, reason)
 }
 
 // applyBatch gives each key its last change, side by side. If that is refused, the key's changes are made one by one, in
@@ -214,7 +219,7 @@ func (im *Import) applyInTurn(ctx context.Context, changes []*Change) error {
 		case refusal == nil:
 			im.count(applied, 1)
 		case errors.Is(refusal, client.ErrDuplicate) && im.waitingBytes < maxWaitingBytes:
-			im.waiting, im.waitingBytes = append(im.waiting, c), im.waitingBytes+len(c.Fields)
+			im.wait(c, refusal)
 		default:
 			im.refuse(c, refusal)
 		}
@@ -222,18 +227,21 @@ func (im *Import) applyInTurn(ctx context.Context, changes []*Change) error {
 	return nil
 }
 
-// applyWaiting makes each change after those that free its unique values, or together with them.
-func (im *Import) applyWaiting(ctx context.Context) error {
+func (im *Import) wait(c *Change, duplicate error) {
+	c.duplicate, im.waiting, im.waitingBytes = duplicate, append(im.waiting, c), im.waitingBytes+len(c.Fields)
+}
+
+// applyWaiting makes each change after those that free its unique values, or together with them. The others wait on.
+func (im *Import) applyWaiting(ctx context.Context, moreToCome bool) error {
 	var lines [][]*Change
 	var records [][]byte
+	var passed int
 	for _, line := range byKey(im.waiting) {
 		switch _, writes, err := im.plan(ctx, line); {
-		case errors.Is(err, errSamePlace), errors.Is(err, errRestarted):
-			im.refuseAll(line, err)
 		case err != nil:
 			return err
 		case writes == nil: // A later change has passed them.
-			im.count(0, len(line))
+			passed += len(line)
 		default:
 			lines, records = append(lines, line), append(records, writes[1].Fields)
 		}
@@ -242,23 +250,32 @@ func (im *Import) applyWaiting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	im.count(0, passed)
+	im.waiting, im.waitingBytes = nil, 0
 	for _, group := range groups {
 		var together [][]*Change
 		for _, at := range group {
 			together = append(together, lines[at])
 		}
-		switch applied, refusal, err := im.apply(ctx, together...); {
-		case err != nil:
-			return err
-		case refusal == nil:
-			im.count(applied, len(slices.Concat(together...)))
-		case len(group) > 1:
-			im.refuseAll(slices.Concat(together...), fmt.Errorf("%d records pass their unique values round, which takes one transaction: %w", len(group), refusal))
-		default:
-			im.refuseAll(together[0], refusal)
+		all, applied, refusal := slices.Concat(together...), 0, err
+		if err == nil {
+			applied, refusal, err = im.apply(ctx, together...)
+		}
+		if refusal = cmp.Or(refusal, err); refusal == nil {
+			im.count(applied, len(all))
+			continue
+		}
+		if len(group) > 1 {
+			refusal = fmt.Errorf("%d records pass their unique values round, which takes one transaction: %w", len(group), refusal)
+		}
+		for _, c := range all {
+			if im.wait(c, refusal); moreToCome && !c.told {
+				c.told = true
+				im.Warn(c.line, fmt.Errorf("it is held back until a later change makes room: %w", refusal))
+			}
 		}
 	}
-	return nil
+	return err
 }
 
 // byKey keeps the order of each key's changes.

@@ -28,8 +28,14 @@ func (h *Host) asStandby(id api.ShardID, req *wire.Request, respond func(*wire.R
 	case req.GetQuery().GetConsistent(), req.GetTransactGet() != nil:
 		return nil, topology.NotCurrent(table)
 	case role.Following != nil && isClientsRetry(req):
-		return nil, api.Errorf(api.Error_OUTCOME_UNKNOWN, "the other cluster may have taken an earlier try: %s",
-			topology.ReadOnly(table).Message).Because(api.Error_STANDBY)
+		return nil, takenElsewhere(table)
+	case isClientsRetry(req): // A demoted cluster still has the results of its own writes.
+		return func(reply *wire.Reply) {
+			if reply.GetError().GetReason() == api.Error_STANDBY {
+				reply = &wire.Reply{Error: takenElsewhere(table)}
+			}
+			respond(reply)
+		}, nil
 	case req.GetGet() == nil && req.GetQuery() == nil && req.GetScan() == nil:
 		return respond, nil
 	}
@@ -45,6 +51,11 @@ func (h *Host) asStandby(id api.ShardID, req *wire.Request, respond func(*wire.R
 		return new(uint32(min(lag.Milliseconds()+1, math.MaxUint32)))
 	}
 	return func(reply *wire.Reply) { respond(withLag(reply, add)) }, nil
+}
+
+func takenElsewhere(table *api.Table) *api.Error {
+	const text = "the other cluster may have taken an earlier try: %s"
+	return api.Errorf(api.Error_OUTCOME_UNKNOWN, text, topology.ReadOnly(table).Message).Because(api.Error_STANDBY)
 }
 
 func isClientsRetry(req *wire.Request) bool {

@@ -40,6 +40,16 @@ record, which the engine does not keep. The one call that promises an instant, t
   noted with a token for each table, which every shard checks after each cut that changes the table, and otherwise every 10 s.
 - **An old backup would have stalled its cuts,** to list the bucket for missing files, and to read every list after each new one.
 
+## Found by a tester
+
+| Find | Remedy |
+|---|---|
+| A table that an application made on the standby took the name of one that was to follow, and stopped all following. | A standby refuses new tables. |
+| A demoted cluster told a retry that nothing was written, though the other side had made it. | It is `outcome_unknown`, unless that cluster has the result itself. |
+| After a switch was called off with the backup down, the backup still said that it had every write. | Calling it off first takes that out of the manifest. |
+| A retried transaction with an id from a fast clock was made twice, since its branches were not told that it was a retry. | They are. |
+| A new call with the other side's `ClientRequestToken` is made twice. | Open. SDKs put a token in every transaction, so refusing them all would stop transactions for 8 minutes. The results would have to come along with the changes. |
+
 ## Cuts twice a second
 
 A manifest named up to 256 files of each table, and gained a list for each 256. At two cuts a second a week has 4,700 lists a table,

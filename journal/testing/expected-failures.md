@@ -21,6 +21,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
+| A `ClientRequestToken` is unknown to a promoted standby | `TestATransactionThatIsRetriedAcrossAPromotionIsNotMadeTwice` | |
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
 | An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |

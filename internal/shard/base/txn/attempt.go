@@ -251,7 +251,8 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.Others, step.Job = a.sizeBeside(s), a.job
 		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
-		step.StampedRetry = step.Stamped && a.writes.Retry && version.Has(a.home.term.View().Format, version.StampedRetries)
+		format := a.home.term.View().Format
+		step.StampedRetry = a.writes.Retry && (step.Stamped && version.Has(format, version.StampedRetries) || version.Has(format, version.Standbys))
 		step.Digest, step.OnlyChecks, step.Invocation = a.digest, a.onlyChecks, a.invocation
 		step.OtherFingerprint, step.OtherDigest = a.otherFingerprint, a.otherDigest
 		step.Trail = trail.EntryFor(s.shard, a.entry)

@@ -201,8 +201,7 @@ type TxnStep struct {
 	InOrder   bool   `protobuf:"varint,4,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Stamped   bool   `protobuf:"varint,6,opt,name=stamped,proto3" json:"stamped,omitempty"`
-	// The transaction is stamped, and an earlier try of it may have been sent.
-	// From format 6 on it is set for any retry, since a promoted standby refuses those of the other cluster's writes.
+	// An earlier try may have been sent. Before format 6 it is set only for a stamped transaction.
 	StampedRetry bool `protobuf:"varint,11,opt,name=stamped_retry,json=stampedRetry,proto3" json:"stamped_retry,omitempty"`
 	// As in v1.TransactRequest.
 	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`

@@ -23,3 +23,15 @@ and a shard whose deep rows are read retracts them all by taking a new id.
 
 **A bug that we made.** A spread value's total waits until its entries have settled, and that looked only at marks and leases. We had kept floors out of indexes that keep totals, and missed that
 every spread value's count settles too. So an order that was closed below a floor and opened again was counted in two buckets, in about 30% of a tester's tries on real processes. Settling now catches up with every source that has a floor.
+
+**What it gave,** by [slowed clocks](../speed/slow-clocks.md), one run each on 24 nodes at 200,000 a second. Invalidations also began to share lookups' rounds between these runs, and the second had six times the orders, so the two gains are not apart.
+
+| | Before | After |
+|---|--:|--:|
+| Invalidations for each operation | 0.21 | 0.14 |
+| Invalidations a second at the top merchant | 4,784 | 775 |
+| Rounds for each operation | 0.58 | 0.51 |
+| Packets for each operation | 5.25 | 5.00 |
+| The top merchant's lane, priced | 47% | 38% |
+
+With `by_status`, spread and unread, marks are 0.044 for each operation where closes are 0.22, and packets 5.31: 6% more than without it.

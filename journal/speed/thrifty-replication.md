@@ -31,3 +31,23 @@ In the simulation, with a write and a get in each millisecond, the slowest write
 | A page's | 0.3, 0.8 | 0.3, 1.2 |
 
 The waits are by the slow clock, on shared cores, and say little. But the tails do grow: a call no longer gets the better of two followers.
+
+## Where the packets stand
+
+With [floors](../indexes/floors.md) too, one run each. The goals were 3.2 packets on 24 nodes and 4.5 on 900, and no lane above 70% at 1,000,000. **All three are missed.**
+
+| Nodes × lanes | Rate | Packets | Clients' | Rounds | Appends | The busiest lane, priced | Connections |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 24 × 6 | 200,000 | 5.00 | 2.01 | 1.25 | 1.16 | 38% | 8,450 |
+| 900 × 1 | 200,000 | 6.04 | 2.00 | 1.61 | 1.48 | 34% | 119,447 |
+| 99 × 3 | 1,000,000 | 3.99 | 1.98 | 0.71 | 0.70 | 104%, then 83% | 14,671 |
+
+The goals came from counts with leaders' leases. Without those, a lookup that has its round to itself takes four packets, and a write alone in its entry four, so about 4.3 is the least until requests wait for each other. We did not make them wait.
+
+At 1,000,000 the busiest lanes are those of the 16 shards of `by_email`, each with 13,000 logins a second. The first also had a busy merchant. The top merchant's lane is no longer among them. Real lanes that busy
+would share their rounds, which slow clocks do not show, and automatic resharding was off.
+
+**Connections** were 200,780 on 900 nodes. Now only a shard's leader and its successor keep links open, which makes at most 53,000 for Quillmart's layout. The count above also has the clients', and all that
+the load and the builds had opened, since an idle link stays for a minute and the run was shorter. We did not count them apart.
+
+**520 of the 900 nodes served next to no client,** as before: 380 shards have 380 leaders. In such a cluster relays now run on followers, but this load has none.

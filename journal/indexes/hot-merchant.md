@@ -1,0 +1,40 @@
+# One merchant with 200,000 pages and 50,000 writes a second
+
+**The problem.** A core serves about 60,000 pages of one value, so that merchant would limit a cluster of any size. There were relays, but they began at a fixed rate, and the first run at this load collapsed.
+
+## By counts
+
+Nine nodes of six lanes, with [slowed clocks](../speed/slow-clocks.md), one run each. A tenth of the pages have tokens.
+
+| | The first bucket's lane, priced | Fetches for each operation | Errors |
+|---|--:|--:|--:|
+| Before; the merchant is spread over 64 shards | 302% | 0.74, of the pages that were served | 126,550 |
+| Bounded windows, and tokens share a page | 69% | 2.25 | 0, with the generator 0.7 s late |
+| Not spread, with [floors](floors.md) | 67% | 0.006 | 0, and a page's p99 3.3 ms |
+
+- **Relays made more calls the more there were.** Each had a window of 0.8 ms. Now the window grows with their number, and lasts while two pages are under way. Thirteen relays make 7,500 calls a second.
+- **A spread value served each query with a token by itself,** at every bucket. It now merges them once it has relays.
+- **Every bucket fetched for every token.** The first bucket now asks for all. In a scenario with four buckets, two fetch for a token instead of four. We did not count the spread merchant again after that.
+- **Spreading is what a much-read value needs least,** but a build spreads any value that has a large share of the rows. Such a value is now narrowed again, and is not spread for its rate alone.
+- **Not built: encoding a page once.** A relay shares the page's rows among its askers, and copies them for each. The counts put relays at 40%, so it was not the limit.
+
+## In real time
+
+`bench/hot-merchant.sh` on a quiet machine of 32 cores, with 18 for three nodes and 14 for the generators: 3cca05a9 against c84e7966, in turn. **Both missed at 250,000, by far.**
+
+| Offered | | Answered a second, before | After |
+|---|---|--:|--:|
+| 250,000 | Not spread | no result (void), 42,476, 40,228 | 27,017, 38,245, 44,634 |
+| 250,000 | Spread | 36,161 (void) | 43,708 |
+| 150,000 | Not spread | 144,184, with 1.5% of the pages failing | 152,062, with a page's p99 at 97 ms, and some writes failing |
+| 125,000 | Spread | 21,414 | 19,329 |
+
+No answer was wrong. At 150,000 the generators sent up to 52 ms late and took 62 µs an operation, so 14 cores cannot offer 250,000 on time.
+
+The counts could not show the collapse, since by a slow clock no lane is ever behind. Nearly all errors were refusals by the first bucket, whose 8,192 places were taken. We read the code for a loop that keeps it so, and found four parts:
+
+1. Relays began only after half a second, and a client learned of them only from a page that was served. Now they begin after 1,000 queries, and a refusal sends a client to eight.
+2. Refused queries were not counted, so the value seemed to cool. Now a shard that is behind or full keeps its relays.
+3. `not_current` sent a client straight back to the first bucket.
+4. When tokens were late, each query was served by itself and waited there for up to 5 s. Now 128 of a relay's do, and the rest are refused.
+

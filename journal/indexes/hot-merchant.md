@@ -39,7 +39,9 @@ The counts could not show the collapse, since by a slow clock no lane is ever be
 4. When tokens were late, each query was served by itself and waited there for up to 5 s. Now 128 of a relay's do, and the rest are refused.
 
 **These four have not been shown to cure it.** On four cores we made a page cost its first bucket 150 µs, and offered 14,000 a second from a cold start. With them and without, two runs of three collapsed for some
-seconds, and one did not. In the run whose logs we read, the very first queries had waited 2.7 s, and the shard then recovered by itself. Our guess is that its pages were held until its sources had answered, while those
-answers waited behind the crowd, since queries overtake them. That trial fills the shard's places ten times slower than a real crowd would, so it understates the first change.
+seconds, and one did not. In the run whose logs we read, the very first queries had waited 2.7 s, and the shard then recovered by itself. A lane gives lookups half of its time, so under a crowd each turn is longer than the last, and a page needs several turns.
 
-**What to try next:** let the answers to fetches overtake queries while pages wait for them, and offer the load by a ramp as well as at once.
+That trial fills the shard's places ten times slower than a real crowd would. With the places and the other limits scaled down too, all eight runs recovered within their warm-up. The four changes then cut the refusals from
+2,601, 6,971, 7,005 and 8,323 to 1,034, 1,107, 1,268 and 1,326. So neither trial has the lasting collapse of the real runs, which have not been repeated since.
+
+**What to try next:** those runs again, with the generators on another machine and the load offered by a ramp too; and a bound on the lookups of one turn.

@@ -42,7 +42,9 @@ On three nodes of one lane at 2,000 a second, sleeps and polls went from 41 and 
 
 [A frame and its copy](../storage/one-sync.md) were synced by two threads. Now the kernel begins the copy's write, and one thread syncs both files in turn. If the second sync takes over 0.4 ms, the other thread takes over again, for twice as many commits each time.
 Switched each second on three small nodes at 3,000 a second, that saved 8.7 ± 1.0% of their CPU, and a close's median changed by −2 ± 4%.
-With 0.7 ms added to each sync, one commit in 3,000 went without the thread, and nothing was slower. On 32 cores at 100,000 it saved no CPU, but [took a fifth off the sign-ups' p99](#what-was-tried-and-left-out).
+With 0.7 ms added to each sync, one commit in 3,000 went without the thread, and nothing was slower.
+With about 1 ms between those nodes it saved 3.9 ± 1.0%, but a close's median rose by 3 ± 2%, and a sign-up's p99 by 18 ± 9%. Others were using that disk.
+On 32 cores at 100,000 it saved no CPU, but [took a fifth off the sign-ups' p99](#what-was-tried-and-left-out).
 
 ## HTTP and DynamoDB's protocol
 

@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -471,26 +472,70 @@ func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
 	s.has("accounts", p.read("accounts"))
 }
 
+// A caller's clock may be 15 s fast, so its id can be later than the promotion.
+func TestATransactionThatIsRetriedAcrossAPromotionIsNotMadeTwice(t *testing.T) {
+	p := smallPair(t)
+	p.follow(p.place, backup.FollowOptions{})
+	p.catchUp()
+	fields, _ := record.Marshal(account{1, "a", ""})
+	req := &api.TransactRequest{
+		Writes: []*api.WriteRequest{{Table: "accounts", Fields: fields}}, RequestId: schema.NewRequestID(time.Now().Add(14*time.Second), 1).Bytes(),
+	}
+	_, err := p.Transact(t.Context(), req)
+	p.check(err)
+	const byToken = `{"ClientRequestToken": "once", "TransactItems": [{"Update": {"TableName": "accounts", "Key": {"id": {"N": "2"}},
+		"UpdateExpression": "ADD n :n", "ExpressionAttributeValues": {":n": {"N": "1"}}}}]}`
+	p.post("/", "TransactWriteItems", byToken)
+	p.cut()
+	_, err = p.promote(backup.PromoteOptions{})
+	p.check(err)
+	req.Retry = true
+	if _, err = p.standby.Transact(t.Context(), req); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("the retry gave %v", err)
+	}
+
+	p.standby.post("/", "TransactWriteItems", byToken)
+	var counted struct {
+		N int `json:"n"`
+	}
+	_, err = p.standby.Table("accounts").Get(t.Context(), client.Fields{"id": 2}, &counted)
+	if p.check(err); counted.N == 0 {
+		t.Fatal("the transaction with a token was never made")
+	} else if counted.N > 1 {
+		err = fmt.Errorf("it was made %d times", counted.N)
+	}
+	xfail.Known(t, "a ClientRequestToken is unknown to a promoted standby", err)
+}
+
 func TestADemotionCanBeUndone(t *testing.T) {
 	p := smallPair(t)
 	ctx := t.Context()
 	stop := p.follow(p.place, backup.FollowOptions{})
 	p.catchUp()
 	p.check(stop())
-	_, err := backup.Demote(ctx, p.Client, p.place, backup.Options{})
+	_, err := backup.Demote(ctx, p.Client, p.place, p.place.String(), backup.Options{})
 	p.check(err)
 	_, err = p.Table("accounts").Put(ctx, account{1, "a", ""})
 	p.refused(err, "has been demoted")
 	p.refused(p.Table("more").Create(ctx, client.TableSpec{Key: []string{"id"}}), "has been demoted")
-	_, err = backup.Promote(ctx, p.Client, backup.PromoteOptions{})
+	retry := &api.WriteRequest{Table: "accounts", RequestId: client.NewRequestID(), Retry: true}
+	retry.Fields, _ = record.Marshal(account{1, "a", ""})
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if _, err = p.Write(brief, retry); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("a retry of a write that the other cluster may have made gave %v", err)
+	}
+
+	t.Log("The backup makes no further cut.")
+	want := p.read("accounts")
+	_, err = backup.Promote(ctx, p.Client, backup.PromoteOptions{Open: store.Open})
 	p.check(err)
 	p.put("accounts", account{1, "a", ""})
-	p.cut()
 	promoted, err := p.promote(backup.PromoteOptions{})
 	if p.check(err); promoted.Planned {
 		t.Error("the promotion passes for a planned one")
 	}
-	p.standby.has("accounts", p.read("accounts"))
+	p.standby.has("accounts", want)
 }
 
 func newSecureRig(t *testing.T) rig {
@@ -554,7 +599,7 @@ func TestAPIKeysAndTheirRevocationsComeAlong(t *testing.T) {
 	s.takesKeys(false, old, leaked)
 
 	t.Log("The first cluster becomes the standby, and loses the keys that the second has revoked.")
-	_, err := backup.Demote(t.Context(), p.Client, p.place, backup.Options{})
+	_, err := backup.Demote(t.Context(), p.Client, p.place, p.place.String(), backup.Options{})
 	p.check(err)
 	_, err = p.promote(backup.PromoteOptions{})
 	p.check(err)

@@ -51,6 +51,7 @@ Another model, which wrote none of them, read the changed and deleted lines of t
 | The gate's test was rewritten for format 4. | It had no enum value, no later element of a list, and no member of a oneof. | It has all three, and passes. |
 | The checker accepts `invalid` for a sum over a path with two values. | Any earlier state of any record was an excuse, whatever the query's tokens. A total that should have been refused passed if it counted the record as 0. | The record must match during the call, in a state that the tokens and `consistent` allow. The refusal is demanded where every such state has two values. |
 | `TestACopyIsNoticedWithoutAnyTimes` ignored `ErrLost`. | A fingerprint that was lost would have passed for a copy that was noticed. | Only the store that has none may get that error, and must. |
+| `TestASmallFrameAndItsRecordAreSyncedAtOnce` is unchanged, but a quick disk now syncs in another way. | It meets only the second thread, which takes a log's first syncs. `TestOnlySlowSyncsGetASecondThread` counts the other way's calls, but not their order, so nothing showed that its writes overlap. | `TestWithoutTheThreadACopyIsOnItsWayBeforeItsFrameIsSynced` demands that order. |
 
 ### Planted bugs that were no longer caught
 

@@ -14,6 +14,7 @@ type slowFile struct {
 	vfs.File
 	takes        time.Duration
 	syncs, begun int
+	begunAt      time.Time
 	beginErr     error
 }
 
@@ -25,6 +26,7 @@ func (f *slowFile) SyncData() error {
 
 func (f *slowFile) SyncTo(int64) (bool, error) {
 	f.begun++
+	f.begunAt = time.Now()
 	return false, f.beginErr
 }
 
@@ -60,6 +62,18 @@ func TestOnlySlowSyncsGetASecondThread(t *testing.T) {
 		lost := errors.New("lost")
 		if err := y.syncBoth(&slowFile{}, &slowFile{beginErr: lost}); !errors.Is(err, lost) {
 			t.Errorf("a failed write gives %v", err)
+		}
+	})
+}
+
+// TestASmallFrameAndItsRecordAreSyncedAtOnce meets only the thread, which takes a log's first syncs.
+func TestWithoutTheThreadACopyIsOnItsWayBeforeItsFrameIsSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		segment, end := &slowFile{takes: 100 * time.Microsecond}, &slowFile{}
+		began := time.Now()
+		must(t, new(sideSyncer).syncBoth(segment, end))
+		if !end.begunAt.Equal(began) || segment.syncs != 1 || end.syncs != 1 {
+			t.Errorf("the copy's write begins after %v, and the files are synced %d and %d times", end.begunAt.Sub(began), segment.syncs, end.syncs)
 		}
 	})
 }

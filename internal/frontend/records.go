@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/grpcapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
@@ -149,6 +150,16 @@ func (r records) authorizeChanges(ctx context.Context, req *api.ChangesRequest) 
 	if req.Backup != nil {
 		table, right = auth.AllTables, api.Grant_ADMIN
 	}
-	b, _, err := r.authorize(ctx, table, right)
+	b, rights, err := r.authorize(ctx, table, right)
+	if err == nil && !rights.Allow(req.Table, api.Grant_SCAN) && readsSnapshot(req) {
+		return nil, r.refuse(ctx, rights.Check(req.Table, api.Grant_SCAN))
+	}
 	return b, err
+}
+
+// readsSnapshot looks into the cursor too, since a caller can make one up. One that is malformed reads nothing.
+func readsSnapshot(req *api.ChangesRequest) bool {
+	cursor, _ := changefeed.Begin(req)
+	inSnapshot := func(p *api.FeedPosition) bool { return p.Snapshot != nil }
+	return req.Start == api.ChangesRequest_SNAPSHOT || slices.ContainsFunc(cursor.Positions, inSnapshot)
 }

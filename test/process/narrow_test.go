@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,10 +29,12 @@ func TestNarrowGrantsAndTheRecordOfExports(t *testing.T) {
 	must(t, people.Index("once").Create(ctx, client.IndexSpec{Partition: []string{"email"}, Unique: true, Shards: 1}))
 	want(t, "the build", people.Index("once").AwaitReady(ctx, nil), client.ErrIndexNotReady)
 
+	begun, err := admin.Changes(ctx, &api.ChangesRequest{Table: "people", Start: api.ChangesRequest_SNAPSHOT, Limit: 1})
+	must(t, err)
 	calls := map[string]string{
 		"get": `{"key": {"id": "secret-a"}}`, "indexes/by_email/query": `{"match": {"email": "secret-email"}}`,
 		"scan": `{}`, "indexes/by_email/scan": `{}`, "indexes/by_email/duplicates": `{}`, "indexes/x/sample": `{"partition": ["email"]}`,
-		"changes": `{"start": "snapshot"}`,
+		"changes": `{"start": "oldest"}`,
 	}
 	scans := []string{"scan", "indexes/by_email/scan", "indexes/by_email/duplicates", "indexes/x/sample"}
 	for name, c := range map[string]struct {
@@ -53,6 +56,14 @@ func TestNarrowGrantsAndTheRecordOfExports(t *testing.T) {
 		_, fed := own.Changes(ctx, &api.ChangesRequest{Table: "people"})
 		if (scanned != nil) != slices.Contains(c.forbidden, "scan") || (fed != nil) != slices.Contains(c.forbidden, "changes") {
 			t.Errorf("with %s, the Go client's scan has %v, and its feed %v", c.grant, scanned, fed)
+		}
+		for _, req := range []*api.ChangesRequest{{Table: "people", Start: api.ChangesRequest_SNAPSHOT}, {Table: "people", Cursor: begun.Cursor}} {
+			_, err := own.Changes(ctx, req)
+			body := fmt.Sprintf(`{"start": %q, "cursor": %q}`, strings.ToLower(req.Start.String()), req.Cursor)
+			code, _ := s.withKey(key, "POST /v1/tables/people/changes", body)
+			if allowed := name == "whole"; (err == nil) != allowed || (code == http.StatusOK) != allowed {
+				t.Errorf("with %s, a snapshot by %v got %v and %d", c.grant, req, err, code)
+			}
 		}
 		if name != "watcher" {
 			continue

@@ -32,6 +32,9 @@ export function encode(value: unknown): string {
   // A time has the fixed width that the other clients write, so that times sort as text.
   if (value instanceof Date) return `"${value.toISOString().replace("Z", "000000Z")}"`;
   if (Decimal.isDecimal(value) && value.isFinite()) return value.toString();
+  // As JSON.stringify does, since the fields of such an object may be private.
+  const { toJSON } = Object(value) as { toJSON?: unknown };
+  if (typeof toJSON === "function" && !Decimal.isDecimal(value)) return encode(toJSON.call(value));
   if (Object.prototype.toString.call(value) !== "[object Object]") {
     throw new TypeError(`a record cannot hold ${typeof value === "object" ? value.constructor.name : String(value)}`);
   }

@@ -29,6 +29,8 @@ test("every value comes back as it was put", async () => {
   assert.deepEqual(await table.get({ id: record.id }), { record, version });
   await table.put({ id: 1, at: new Date(0) });
   assert.equal((await table.get({ id: 1 })).record.at, "1970-01-01T00:00:00.000000000Z");
+  await table.put({ id: 1, price: { toJSON: () => "5 EUR" } });
+  assert.equal((await table.get({ id: 1 })).record.price, "5 EUR");
   for (const bad of [undefined, NaN, new Map(), () => 0, [1, undefined]]) {
     await assert.rejects(table.put({ id: 2, bad }), TypeError);
   }

@@ -103,6 +103,8 @@ func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Er
 	case table != nil && !rights.Allow(table.Name, api.Grant_READ):
 		// The caller named only a shard, and may not learn whose it is.
 		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on the table of shard %d", req.Shard)
+	case table != nil && (req.Changes.GetStart() == api.ChangesRequest_SNAPSHOT || req.Changes.GetFrom().GetSnapshot() != nil):
+		return cmp.Or(rights.Check(table.Name, needed), rights.Check(table.Name, api.Grant_SCAN)) // A snapshot is a scan.
 	case table != nil:
 		return rights.Check(table.Name, needed)
 	// The host would say one of these too, unless it learned of the shard just now.

@@ -66,6 +66,9 @@ Its harm was a third move during faults, when its plan supposes leaders on nodes
 On an overloaded machine `TestANodeRepairsDamageToAnyFile` waited in vain for leaders to return. A shard went back only to a lane that was no later than its own, and under noise any lane is often the latest.
 It now goes unless that lane is twice as late, which is still short of the three times at which it would be given away again. A test of the policy shows the difference. We could not stage the original failure.
 
+Near overload, lanes also passed shards to and fro, since a full lane's queue comes and goes. One that works for 85% of its time now tells a delay of at least 9 ms. In the policy's test that ends all 45 hand-overs.
+`bench overload` on six shared CPUs had 79 and 67 elections before, and 18 and 48 with a first form of the rule, but its generator was seconds late in all four runs.
+
 ## The other pacers stay
 
 `base/{brake,large,pressure}.go`, `snapshot/pace.go` and `ingest/chunks.go` were to move into the scheduler. No slow call or refusal in these runs was their doing, but for the waits for the slow node's index shards.

@@ -109,6 +109,9 @@ func (*Conn) Unacknowledged() int { return 0 }
 // LimitUnsent does nothing.
 func (*Conn) LimitUnsent() {}
 
+// BreakAfter does nothing.
+func (*Conn) BreakAfter(time.Duration) {}
+
 // AwaitRoom returns when TryWrite is worth another try.
 func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -83,6 +84,13 @@ func (c *Conn) LimitUnsent() {
 	const unsentBytes = 128 << 10
 	c.control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+}
+
+// BreakAfter has the kernel end the connection once data has waited so long for the far end to take any of it.
+func (c *Conn) BreakAfter(stall time.Duration) {
+	c.control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stall.Milliseconds()))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -305,6 +306,25 @@ func TestASilentConnectionIsReplacedAndNeverOvertakes(t *testing.T) {
 	if !slices.IsSorted(b.numbers()) {
 		t.Errorf("frames arrived out of order: %v", b.numbers())
 	}
+}
+
+// A busy connection's socket is full within moments of a cut. No further write then begins, so the watchdog is never set.
+func TestAConnectionThatStallsInTheMiddleOfAWriteIsGivenUp(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux is asked to notice this")
+	}
+	t.Parallel()
+	p := newProxy(t)
+	a, b := pair(t, &Dialer{Proxy: p.address})
+	a.reach(t, b, 1)
+	stalled := p.latest.Load()
+	stalled.mu.Lock()
+	defer stalled.mu.Unlock()
+	for range 24 {
+		a.Send(2, make([]byte, 1<<20), 0)
+	}
+	eventually(t, "the host to be told", func() bool { return a.disconnected.Load() > 0 })
+	a.reach(t, b, 2)
 }
 
 // proxy is an HTTP CONNECT proxy that can hold back what its latest caller sends.

@@ -56,6 +56,12 @@ until the zone is back, and for the 2 s until its clocks are in all leases.
 
 The third node is also full then, with both lanes busy for nine tenths of the time, and it must send the returning node its backlog on top.
 
+## The zone heals
+
+After a cut of 9 s the leaders began to return 7 s later, and after one of 30 s only 24 s later. We blamed the catching up, but the trace showed detours that lasted just as long, and a node with a detour is handed nothing.
+The times were those of TCP's backoff. A link's watchdog is set as a write begins, once the peer has been unheard for a second. A busy link's socket is full before then, so its last write never ended and the connection outlived the cut.
+The kernel now ends a connection whose data has waited for 4 s. `TestAConnectionThatStallsInTheMiddleOfAWriteIsGivenUp` fails without that.
+
 ## Two controllers
 
 The catalog's record of loads was to go. But [it halves the busiest node's excess](leaders-by-load.md) under a hot value, well before any lane is late, and `bench hot` has that as a goal.
@@ -73,3 +79,34 @@ Near overload, lanes also passed shards to and fro, since a full lane's queue co
 
 `base/{brake,large,pressure}.go`, `snapshot/pace.go` and `ingest/chunks.go` were to move into the scheduler. No slow call or refusal in these runs was their doing, but for the waits for the slow node's index shards.
 The last already takes its share from the scheduler's table. The others are flow control between one shard and a consumer on another node, [as was found before](one-scheduler.md#one-table).
+
+## Ten minutes
+
+`ledgerline bench worst-hour` on a quiet machine with 32 cores, with the trace and `--log-slow 20ms`, and with all of the above but the fix for stalled links. One run, seed 714518280. The host withheld 0.12% of the CPU. No answer was wrong, and the audit passed.
+
+| | Goal | Found |
+|---|--:|--:|
+| Failed calls; token holders among them | 0.001%; 0 | 0; 0 |
+| Lookup p99, ms | 10 | **15.5** |
+| After the freeze; the slowness; the kill; the return | 10 | **10.6**; 4.8; 9.3; 4.3 |
+| After the cut; the healing | 10 | **78; 29** |
+| The slowest lookup after the freeze; the kill | 100 | 75; **238** |
+| A match appears; in `by_status` | 2,000 | 159; 500 |
+| The build's rows a second | 200,000 | 261,000 |
+| Writes' p99 meanwhile | 25 | **50** |
+| Most moves of a leader after the kill; after any other fault | 2 | **3**; at most 2 |
+
+- The minute with the cut had a lookup p99 of 38 ms, the first minute 10.6, and the other eight 3 to 8. Some seconds of the first minutes had a floor of 14 to 74 ms, among them the one that spoilt the freeze's p99.
+- The kill strikes during the build. Writes also had seconds of 50 to 70 ms every five or ten seconds without any fault. We suspect the collections, and did not trace that.
+- The third move came while the frozen node's replicas were rebuilt, which begins in the kill's stage.
+
+## The other scenarios
+
+One shortened run each on the same machine, with three nodes and `--capacity 100000`, when only the slow node's replacement and the first two changes for the cut were in. `reshard` was not run.
+
+| Scenario | Met | Missed |
+|---|---|---|
+| `failover` (void) | The p99s, the token holders, the worst second | The slowest lookup was 100 ms after the kill and 129 after the freeze. After the kill and both returns the p99 was 2.5 to 3.6 times the calm one, and the limits held again only 8 to 10 s after a return. |
+| `slow`, 7 s each (void) | No call failed after the first 2 s of an illness; 28 did at the slow disk's onset | The p99s were 2.2 to 8.5 times the calm ones, and the lookups' 43 times under loss, which led to the fix for barriers. |
+| `overload`, 15 s | All was served, so 200,000 a second was no overload | 27 elections |
+| `hot`, 25 s | The time to spread, visibility, the page's p99, the nodes' CPU | The busiest shard had 2.7 and 4.1 times the mean, which [takes longer to settle](../indexes/hot-values.md). 1,742 writes were refused. |

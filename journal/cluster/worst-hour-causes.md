@@ -98,7 +98,7 @@ The last already takes its share from the scheduler's table. The others are flow
 
 - The minute with the cut had a lookup p99 of 38 ms, the first minute 10.6, and the other eight 3 to 8. Some seconds of the first minutes had a floor of 14 to 74 ms, among them the one that spoilt the freeze's p99.
 - The kill strikes during the build. Writes also had seconds of 50 to 70 ms every five or ten seconds without any fault. We suspect the collections, and did not trace that.
-- The third move came while the frozen node's replicas were rebuilt, which begins in the kill's stage.
+- The third move probably came while the frozen node's replicas were rebuilt, which begins in the kill's stage.
 
 ## The other scenarios
 

@@ -49,7 +49,7 @@ Another model, which wrote none of them, read the changed and deleted lines of t
 |---|---|---|
 | `checkFeaturesAreRefused` and `checkTheGoClientRefuses` went with format 3. | Their rule holds at formats 4 and 5. No test on processes saw a node or the Go client refuse a new call before the rise. | Both upgrades in place demand that, and that the HTTP calls work afterwards. They pass. |
 | The gate's test was rewritten for format 4. | It had no enum value, no later element of a list, and no member of a oneof. | It has all three, and passes. |
-| The checker accepts `invalid` for a sum over a path with two values. | Any earlier state of any record was an excuse, whatever the query's tokens. A total that should have been refused passed if it counted the record as 0. | The record must match during the call, in a state that the tokens and `consistent` allow. The refusal is demanded where every such state has two values. |
+| The checker accepts `invalid` for a sum over a path with two values. | Any earlier state of any record was an excuse, whatever the query's tokens. A total that should have been refused passed if it counted the record as 0. | The record must match during the call, in a state that the tokens and `consistent` allow. The refusal is demanded where every such state has two values. The 185 schedules with totals among seeds 1 to 700 pass, and catch the new `sum-takes-two-values-for-none`. |
 | `TestACopyIsNoticedWithoutAnyTimes` ignored `ErrLost`. | A fingerprint that was lost would have passed for a copy that was noticed. | Only the store that has none may get that error, and must. |
 | `TestASmallFrameAndItsRecordAreSyncedAtOnce` is unchanged, but a quick disk now syncs in another way. | It meets only the second thread, which takes a log's first syncs. `TestOnlySlowSyncsGetASecondThread` counts the other way's calls, but not their order, so nothing showed that its writes overlap. | `TestWithoutTheThreadACopyIsOnItsWayBeforeItsFrameIsSynced` demands that order. |
 
@@ -72,7 +72,7 @@ stood in for the broken one, so the product was right and the test showed nothin
 It failed at one of 16 values of `-shift`: at 1400, and no longer at 700. That was the product. A node that restarts beside a dead one [is not heeded for 2 s](../recovery/resumed-memory.md), and both survivors'
 campaigns go unanswered meanwhile. Their backoff grew to a second, so the one with the longer log campaigned again up to 2 s later, and the shard had no leader after 3 s.
 A replica that needs such a voter now campaigns every 150 to 300 ms. In six simulated restarts the last shard was led after 2.15 to 2.25 s, against 2.25 to 2.55 s.
-`TestARestartBesideADeadNodeCostsLittleMoreThanItsChallenge` fails at three of its six seeds without that.
+`TestARestartBesideADeadNodeCostsLittleMoreThanItsChallenge` fails at three of its six seeds without that. The test of the zone now passes at all 16 values.
 
 **That change made `TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator` fail,** at 6 of 40 values of `-shift` and at its own seeds, where it had failed at 1 of 40. Its staging was wrong. The fault that keeps a shard's log from the first
 machine also drops the catalog's answers, so that machine's absence ended only if it happened to lead the catalog when it asked. Otherwise both were absent at the second reboot, which is a documented wait.
@@ -103,8 +103,8 @@ The test now lets those answers through. Its seeds, times and verdict are the sa
 | `parallel_commit.pml` | Deleted with a design that was not built. `permits.pml` models the one that was. |
 | `rollback_challenge.pml`, `pendingvalues_split.pml`; the tests of rescuers, sickness and children that keep a record | **Stricter.** Each gains a case. |
 | Thirteen planted bugs were refitted. | All were hunted. Only `restored-witness-remembers` escaped, as above. |
-| Copies of the scripts `declared_spread_ends_after_the_upgrade` and `upgraded_unique_index_takes_one_email_twice` | **As strict.** They go from format 3 by way of format 5, with the same data and verdict. |
-| A copy of the script `copies_from_before_the_upgrade_become_the_cluster` | **An easier case,** since directories of format 5 have fingerprints. The original's copies, of format 3, are now refused at the start, which `TestAClusterOfFormat3IsToldItsWayAndUpgradesByIt` demands. |
+| Copies of the scripts `declared_spread_ends_after_the_upgrade` and `upgraded_unique_index_takes_one_email_twice` | **As strict.** They go from format 3 by way of format 5, with the same data and verdict. Both pass. |
+| A copy of the script `copies_from_before_the_upgrade_become_the_cluster` | **An easier case,** since directories of format 5 have fingerprints. It passes. The original's copies, of format 3, are now refused at the start, which `TestAClusterOfFormat3IsToldItsWayAndUpgradesByIt` demands. |
 
 ### Left as they were
 

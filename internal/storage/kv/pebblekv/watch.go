@@ -100,6 +100,6 @@ func (e *Engine) flushIfStale(last *flushes, count int64) {
 
 func (e *Engine) measure() *pebble.Metrics {
 	m := e.db.Metrics()
-	e.condition.sublevels.Store(int64(m.Levels[0].Sublevels))
+	e.condition.sublevels.Store(int64(m.Levels[0].Sublevels)*l0CompactionThreshold/int64(kn("L0", l0CompactionThreshold)))
 	return m
 }

@@ -111,19 +111,6 @@ type timedPrefetch struct {
 	space *timedSpace
 }
 
-// Try finds what it reads in the page cache, on its way from the disk, or neither.
-func (p timedPrefetch) Try(read func(kv.Reader)) kv.Outcome {
-	process := p.space.process
-	outcome := oneOf(process.schedule, kv.Read, kv.Fetching, kv.Fetching, kv.MustWait)
-	if outcome == kv.Read && process.machine.slowReads > 0 {
-		outcome = kv.Fetching
-	}
-	if outcome != kv.MustWait {
-		read(p.Prefetch)
-	}
-	return outcome
-}
-
 func (p timedPrefetch) Use(f func()) {
 	outer := p.space.prefetched
 	p.space.prefetched = true

@@ -10,8 +10,8 @@ import (
 )
 
 // A read that goes to the disk would hold up every shard of its lane. So while
-// the node's data does not fit in memory, a request's reads are first made ahead of time,
-// without waiting (sched/reads.go). The request is then served as if it had just arrived, and the engine
+// the node's data does not fit in memory, a request's reads are first made off
+// the lane, many at once. The request is then served as if it had just arrived, and the engine
 // repeats only the reads that a write may have overtaken, so no answer depends on any of this.
 
 // readsOf returns what serving a request here would read from the engine, or nil.
@@ -35,56 +35,30 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if read == nil {
 		return false
 	}
-	class, p := cause.Write, &prefetchRead{replica: r, req: req, read: read, reads: r.space.Prefetch(), since: s.Lane.Now()}
-	if req.Priority() == wire.Urgent {
-		class = cause.Lookup
-	}
-	if s.Lane.Read(class, req, p) {
-		p.serve()
-		return true
-	}
 	req.Timeline.Await(shard.AwaitsDisk, s.Lane)
 	r.countPlace(req)
 	r.followed = append(r.followed, req)
-	r.expireSoon(req, p.since)
+	r.expireSoon(req, s.Lane.Now())
+	class, since := cause.Write, s.Lane.Now()
+	if req.Priority() == wire.Urgent {
+		class = cause.Lookup
+	}
+	s.Lane.Read(class, req, func() (work, done func()) {
+		reads := r.space.Prefetch()
+		var took time.Duration
+		work = func() {
+			began := s.Lane.Now()
+			read(reads)
+			took = s.Lane.Now() - began
+		}
+		return work, func() {
+			s.Meter.Add(r.shard, req.Request, took)
+			if !req.Answered() {
+				s.Lane.Causes().Wait(req.Class(), cause.DiskReads, s.Lane.Now()-since)
+				req.Prefetched = reads
+				s.Meter.Resume(r.shard, req, func() { reads.Use(func() { r.serve(req) }) })
+			}
+		}
+	})
 	return true
-}
-
-// A prefetchRead is a sched.DiskRead.
-type prefetchRead struct {
-	replica *replica
-	req     *shard.Request
-	read    func(kv.Reader)
-	reads   kv.Prefetch
-	// took is the time of its reads that the meter has yet to count.
-	since, took time.Duration
-}
-
-func (p *prefetchRead) Try() (done, again bool) {
-	began := p.replica.set.Lane.Now()
-	outcome := p.reads.Try(p.read)
-	if p.replica.set.Meter.Running() == nil {
-		p.took += p.replica.set.Lane.Now() - began
-	}
-	return outcome == kv.Read, outcome == kv.Fetching
-}
-
-func (p *prefetchRead) Wait() {
-	began := p.replica.set.Lane.Now()
-	p.read(p.reads)
-	p.took += p.replica.set.Lane.Now() - began
-}
-
-func (p *prefetchRead) Done() {
-	r, s := p.replica, p.replica.set
-	s.Meter.Add(r.shard, p.req.Request, p.took)
-	if !p.req.Answered() {
-		s.Lane.Causes().Wait(p.req.Class(), cause.DiskReads, s.Lane.Now()-p.since)
-		s.Meter.Resume(r.shard, p.req, p.serve)
-	}
-}
-
-func (p *prefetchRead) serve() {
-	p.req.Prefetched = p.reads
-	p.reads.Use(func() { p.replica.serve(p.req) })
 }

@@ -64,29 +64,14 @@ type Space interface {
 	Close()
 }
 
-// Prefetch makes a space's reads ahead of time, so that the space need not wait for the disk. Another goroutine may read it.
+// Prefetch lets another goroutine make a space's reads ahead of time, and wait for the disk in its place.
 // It reads what is committed. While the space goes on committing, that is no one state.
 type Prefetch interface {
 	Reader
-	// Try is for the space's own goroutine. It forgets all earlier reads, and calls read with a reader that never waits.
-	// Unless the outcome is Read, that reader may have left keys out.
-	Try(read func(Reader)) Outcome
 	// Use is for the space's own goroutine, once the reading is over. While it runs f, the space need
 	// not repeat a read whose keys have not changed since. No read has another result for that.
 	Use(f func())
 }
-
-// Outcome is how a try has ended.
-type Outcome int
-
-const (
-	// Read says that all reads were made.
-	Read Outcome = iota
-	// Fetching says that the disk is at work on them, so that a later try may succeed.
-	Fetching
-	// MustWait says that they are for a goroutine that can wait.
-	MustWait
-)
 
 // Snapshot is a fixed view of a space, which any goroutine may read.
 type Snapshot interface {

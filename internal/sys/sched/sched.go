@@ -166,7 +166,6 @@ func (l *Lane) Yield() {
 
 func (l *Lane) runUrgent() bool {
 	l.Reads.spent = 0
-	l.hurryLookups()
 	if l.urgent.length.Load() == 0 || l.loop.Postpone != nil && l.loop.Postpone() {
 		return false
 	}

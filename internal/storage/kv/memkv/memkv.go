@@ -266,8 +266,6 @@ func (s *space) Prefetch() kv.Prefetch { return prefetch{s.Snapshot()} }
 
 type prefetch struct{ kv.Reader }
 
-func (prefetch) Try(func(kv.Reader)) kv.Outcome { return kv.MustWait }
-
 func (prefetch) Use(f func()) { f() }
 
 func (s *space) Close() {

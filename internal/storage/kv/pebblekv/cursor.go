@@ -7,7 +7,6 @@ type cursor struct {
 	*view
 	it      iterator
 	reverse bool
-	attempt *attempt
 	// known are rows that a prefetch has read. They come before all that the iterator has to find.
 	known []row
 	// The iterator is bounded to `stretch`, which ends at a hole or at the range's end. `rest` is what follows that hole.
@@ -31,13 +30,12 @@ func (c *cursor) first() bool {
 		return true
 	}
 	if c.it.engine == nil && !c.rest.empty() {
-		c.it = iterator{engine: c.engine, runs: c.buffer.runs(), reverse: c.reverse}
+		c.it = iterator{engine: c.engine, runs: c.buffer.runs(), reverse: c.reverse, filters: filtersFor(c.rest)}
 		if c.addHole != nil {
 			c.it.pass = c.pass
 		}
-		c.it.open(c.view, c.rest, c.attempt)
 	}
-	for !c.rest.empty() && !c.attempt.failed() {
+	for !c.rest.empty() {
 		if c.nextStretch(); c.stretch.empty() {
 			continue
 		}
@@ -94,7 +92,7 @@ func (c *cursor) begin() bool {
 	if c.from = append(c.from[:0], c.stretch.lower...); c.reverse {
 		c.from = append(c.from[:0], c.stretch.upper...)
 	}
-	return c.it.begin(c.stretch)
+	return c.it.begin(c.base, c.stretch)
 }
 
 // pass is shown each key that the iterator comes to, deleted or not, and skips none.

@@ -26,7 +26,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
-	"github.com/ledgerline/ledgerline/internal/storage/kv/resident"
 	"github.com/ledgerline/ledgerline/internal/sys/stopper"
 )
 
@@ -43,7 +42,7 @@ type Config struct {
 	AddToRemains func(dir string) error
 	// Interrupted, unless nil, can end a salvage. Open then fails with context.Canceled, and the next Open goes on with it.
 	Interrupted func() bool
-	// MemoryBytes bounds the block cache, the resident tables and the write buffers. They fill with use, and the
+	// MemoryBytes bounds the block cache and the write buffers. They fill with use, and the
 	// cache seldom takes all that it could (watch.go). Without cgo it too is on the Go heap.
 	MemoryBytes int64
 	// Disk, unless nil, says how much room there is.
@@ -55,26 +54,21 @@ type Config struct {
 	// from any goroutine, and must not return. After ErrCorrupt, the next Open salvages what is sound.
 	Fatal func(error)
 
-	// These are for tests.
-	flushAfter    time.Duration
-	tryRead       func(file vfs.File, into []byte, offset int64) (filled, fetching bool)
-	limitResident func(*resident.Config)
+	// flushAfter may be lowered by a test.
+	flushAfter time.Duration
 }
 
 // Engine is a kv.Engine on disk.
 type Engine struct {
-	cfg      Config
-	db       *pebble.DB
-	tables   sstable.WriterOptions // for flushes and fillers
-	resident *resident.Tables
-	// refreshDue says that the resident tables are not all those that Pebble has now.
-	refreshDue chan struct{}
-	crew       *stopper.Crew
-	buffers    *buffers
-	sweeps     sweeps
-	condition  condition
-	garbage    garbage
-	families   families
+	cfg       Config
+	db        *pebble.DB
+	tables    sstable.WriterOptions // for flushes and fillers
+	crew      *stopper.Crew
+	buffers   *buffers
+	sweeps    sweeps
+	condition condition
+	garbage   garbage
+	families  families
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
@@ -109,7 +103,6 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
 	e.families.credit = map[family]int64{}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
-	e.resident, e.refreshDue = resident.New(e.cfg.residentTables()), make(chan struct{}, 1)
 	options := e.options()
 	options.Experimental.CompactionScheduler = newScheduler()
 	adjust(options)
@@ -128,8 +121,6 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	if err := cfg.FS.MkdirAll(cfg.FS.PathJoin(cfg.Dir, fillDir), 0o750); err != nil {
 		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
-	signal(e.refreshDue)
-	e.whenever(e.refreshDue, e.refreshInBackground)
 	e.whenever(e.buffers.flushDue, e.flushIfDue)
 	e.whenever(e.buffers.mergeDue, e.buffers.mergeAll)
 	e.whenever(e.sweeps.asked, e.sweepAsked)
@@ -185,7 +176,7 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	s := &space{view: view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, resident: e.resident, holes: &holes{}}, usage: e.garbage.track(id)}
+	s := &space{view: view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, holes: &holes{}}, usage: e.garbage.track(id)}
 	s.pending = &s.none
 	return s
 }
@@ -231,14 +222,13 @@ func (e *Engine) Close() error {
 	e.crew.Stop()
 	e.endingTables.Wait()
 	e.Flush()
-	e.resident.Close()
 	return e.db.Close()
 }
 
 // Stats describes the engine. Counters start at Open.
 type Stats struct {
 	DiskBytes      uint64
-	MemoryBytes    uint64 // in the block cache, the resident tables and the write buffers
+	MemoryBytes    uint64 // in the block cache and the write buffers
 	WrittenBytes   uint64 // by flushes and compactions
 	CompactionDebt uint64 // bytes that compactions have yet to write
 	ReadAmp        int    // how many tables a read may have to look in
@@ -252,12 +242,12 @@ func (e *Engine) Stats() Stats {
 	m := e.db.Metrics()
 	stats := Stats{
 		DiskBytes:      m.DiskSpaceUsage(),
-		MemoryBytes:    uint64(m.BlockCache.Size + e.resident.Bytes() + e.buffers.bytes.Load()),
+		MemoryBytes:    uint64(m.BlockCache.Size + e.buffers.bytes.Load()),
 		WrittenBytes:   e.flushedBytes.Load(),
 		CompactionDebt: m.Compact.EstimatedDebt,
 		ReadAmp:        m.ReadAmp(),
 		CacheHits:      uint64(m.BlockCache.Hits),
-		CacheMisses:    uint64(m.BlockCache.Misses) + e.resident.BlocksRead(),
+		CacheMisses:    uint64(m.BlockCache.Misses),
 		WriteStalls:    e.stalls.Load(),
 	}
 	for _, l := range m.Levels {

@@ -126,7 +126,6 @@ func (f *filler) Close() {
 	for f.pairs = nil; len(f.writing) > 0; {
 		f.awaitOldest()
 	}
-	f.engine.must(f.engine.refreshResident())
 }
 
 // writeTable makes a durable file of a space's pairs.

@@ -41,9 +41,6 @@ func (e *Engine) flushIf(due func() bool) error {
 			return err
 		}
 		e.flushedBytes.Add(stats.Bytes)
-		if err := e.refreshResident(); err != nil {
-			return err
-		}
 	}
 	e.buffers.dropFrozen()
 	return e.measureFamilies(f.growth)

@@ -6,9 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/ledgerline/ledgerline/internal/storage/kv"
-	"github.com/ledgerline/ledgerline/internal/storage/kv/resident"
 )
 
 // Pebble's Get takes it that a key exists, and so does not look at the Bloom filters of the last level. Each insert
@@ -33,23 +30,12 @@ func (a *absences) note(absent bool) {
 }
 
 // get returns a copy of the value that was last committed under a stored key, or nil.
-func (v *view) get(key []byte, a *attempt) (value []byte) {
+func (v *view) get(key []byte) (value []byte) {
 	runs := v.buffer.runs()
 	for i := len(runs) - 1; i >= 0; i-- {
 		if value, decided := runs[i].get(key); decided {
 			return bytes.Clone(value)
 		}
-	}
-	if v.resident != nil {
-		value, err := v.resident.Get(key, a.source())
-		if !errors.Is(err, resident.ErrNotResident) {
-			v.engine.mustRead(err)
-			return value
-		}
-	}
-	if a != nil {
-		a.outcome = kv.MustWait
-		return nil
 	}
 	absences := &v.absences[int(familyOf(key)[prefixBytes])%len(v.absences)]
 	if absences.frequent() {

@@ -100,7 +100,6 @@ func stepsAcross(s *space, lo, hi int, reverse bool) (steps int) {
 		steps++
 		return c.pass(key)
 	}}
-	c.it.open(c.view, r, nil)
 	defer c.close()
 	c.first()
 	return steps

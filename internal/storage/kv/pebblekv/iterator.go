@@ -5,9 +5,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/ledgerline/ledgerline/internal/storage/kv"
-	"github.com/ledgerline/ledgerline/internal/storage/kv/resident"
 )
 
 // A runIterator goes one way through the keys of several runs. For each key it stops at the latest entry, which may
@@ -136,9 +133,11 @@ type iterator struct {
 	reverse bool
 	// pass, unless nil, is shown the deleted keys that the iterator steps over, and perhaps others. It returns false.
 	pass func(key []byte) bool
+	// filters must pass every block that has a key in any of the ranges at which the iterator begins.
+	filters []pebble.BlockPropertyFilter
 
 	buffered runIterator
-	stored   storedIterator
+	stored   *pebble.Iterator
 	// Pebble is never let go beyond the runs' next key, where it might step over many deleted keys that the caller does
 	// not get to. It then pauses, with the state IterAtLimit.
 	state pebble.IterValidityState
@@ -147,41 +146,17 @@ type iterator struct {
 	inRuns, inStored bool
 }
 
-// A storedIterator is Pebble's, or a resident.Scanner.
-type storedIterator interface {
-	SetBounds(lower, upper []byte)
-	SeekGEWithLimit(key, limit []byte) pebble.IterValidityState
-	SeekLTWithLimit(key, limit []byte) pebble.IterValidityState
-	NextWithLimit(limit []byte) pebble.IterValidityState
-	PrevWithLimit(limit []byte) pebble.IterValidityState
-	Key() []byte
-	ValueAndErr() ([]byte, error)
-	Error() error
-	Close() error
-}
-
-// open takes a range that holds all those at which the iterator will begin. It may fail an attempt.
-func (it *iterator) open(v *view, r keyRange, a *attempt) {
-	filters := filtersFor(r)
-	if filters != nil && v.resident != nil {
-		options := resident.ScanOptions{Lower: r.lower, Upper: r.upper, Reverse: it.reverse, Filter: filters[0], Pass: it.pass, Source: a.source()}
-		if scanner := v.resident.Scan(options); scanner != nil {
-			it.stored = scanner
-			return
-		}
-	}
-	if a != nil {
-		a.outcome = kv.MustWait
-		return
-	}
-	stored, err := v.base.NewIter(&pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper, SkipPoint: it.pass, PointKeyFilters: filters})
-	it.engine.must(err)
-	it.stored = stored
-}
-
 // begin moves to the first key of a range, and reports whether there is one.
-func (it *iterator) begin(r keyRange) bool {
-	it.stored.SetBounds(r.lower, r.upper)
+func (it *iterator) begin(from pebble.Reader, r keyRange) bool {
+	if it.stored == nil {
+		var err error
+		it.stored, err = from.NewIter(&pebble.IterOptions{
+			LowerBound: r.lower, UpperBound: r.upper, SkipPoint: it.pass, PointKeyFilters: it.filters,
+		})
+		it.engine.must(err)
+	} else {
+		it.stored.SetBounds(r.lower, r.upper)
+	}
 	it.buffered.begin(it.runs, &r, it.reverse)
 	it.seekStored(r.lower, r.upper)
 	return it.settle()
@@ -210,7 +185,7 @@ func (it *iterator) value() []byte {
 
 func (it *iterator) close() {
 	if it.stored != nil {
-		it.engine.mustRead(it.stored.Close())
+		it.engine.must(it.stored.Close())
 	}
 }
 
@@ -218,7 +193,7 @@ func (it *iterator) close() {
 func (it *iterator) settle() bool {
 	for {
 		if it.state == pebble.IterExhausted {
-			it.engine.mustRead(it.stored.Error()) // An iterator that fails must not look like one that has ended.
+			it.engine.must(it.stored.Error()) // An iterator that fails must not look like one that has ended.
 		}
 		it.inRuns, it.inStored = it.buffered.valid(), it.state == pebble.IterValid
 		if it.inRuns && it.inStored {

@@ -25,9 +25,6 @@ type prefetch struct {
 	bytes   int
 	// free is the unused end of the buffer that the last row was copied to.
 	free []byte
-	// attempt is nil, or during a try the one beside it.
-	attempt *attempt
-	trying  attempt
 }
 
 // A row has a stored key.
@@ -42,25 +39,14 @@ type prefetchedScan struct {
 
 func (s *space) Prefetch() kv.Prefetch { return &prefetch{space: s, commits: s.commits} }
 
-func (p *prefetch) Try(read func(kv.Reader)) kv.Outcome {
-	*p = prefetch{space: p.space, commits: p.space.commits, attempt: &p.trying, trying: attempt{engine: p.space.engine}}
-	read(p)
-	outcome := p.attempt.outcome
-	if p.attempt = nil; outcome != kv.Read {
-		*p = prefetch{space: p.space, commits: p.commits}
-		p.space.engine.waited.Add(int64(putOffWait))
-	}
-	return outcome
-}
-
 func (p *prefetch) hasRoom() bool {
 	return len(p.gets)+len(p.scans) < maxPrefetchedReads && p.bytes < maxPrefetchedBytes
 }
 
 func (p *prefetch) Get(key []byte) []byte {
 	key = storedKey(nil, p.space.id, key)
-	value := p.space.get(key, p.attempt)
-	if p.hasRoom() && !p.attempt.failed() {
+	value := p.space.get(key)
+	if p.hasRoom() {
 		p.gets, p.bytes = append(p.gets, row{key, bytes.Clone(value)}), p.bytes+len(value)
 	}
 	return value
@@ -72,10 +58,7 @@ func (p *prefetch) Scan(lo, hi []byte, reverse bool, visit func(key, value []byt
 		return
 	}
 	scan := prefetchedScan{keyRange: r, reverse: reverse, whole: true}
-	merge(&cursor{view: &p.space.view, rest: r, reverse: reverse, attempt: p.attempt}, r, &pending{}, func(key, value []byte) bool {
-		if p.attempt.failed() {
-			return false
-		}
+	merge(&cursor{view: &p.space.view, rest: r, reverse: reverse}, r, &pending{}, func(key, value []byte) bool {
 		if scan.whole = scan.whole && p.hasRoom(); scan.whole {
 			if len(scan.rows) == 1 { // It is no lookup of a unique value, and so probably a page.
 				scan.rows = slices.Grow(scan.rows, usualPageRows)

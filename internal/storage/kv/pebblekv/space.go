@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
-	"github.com/ledgerline/ledgerline/internal/storage/kv/resident"
 )
 
 // A stored key is the space's id, a zero byte, and the space's own key. The
@@ -35,15 +34,13 @@ type view struct {
 	id     uint64
 	buffer *buffer
 	base   pebble.Reader
-	// resident reads the same as base does. A snapshot has none.
-	resident *resident.Tables
 	// holes are those of the space as it is now, so a snapshot has none.
 	holes *holes
 	// absences are by the first byte of a key. Each letter has a place of its own.
 	absences [32]absences
 }
 
-func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key), nil) }
+func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) }
 
 func (v *view) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
 	if r, ok := storedRange(v.id, lo, hi); ok {
@@ -131,7 +128,7 @@ func (s *space) Get(key []byte) []byte {
 	if value, ok := s.prefetched.get(key); ok {
 		return value
 	}
-	return s.get(key, nil)
+	return s.get(key)
 }
 
 func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {

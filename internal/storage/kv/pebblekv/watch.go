@@ -59,11 +59,11 @@ func (e *Engine) watch(cache *pebble.Cache, scheduler pebble.CompactionScheduler
 		startWaitingCompactions(scheduler)
 		m := e.measure()
 		e.flushIfStale(&flushed, e.buffers.freezes.Load())
-		// The cache's size is all of our memory. What it does not need is reserved.
-		// A small node keeps it smaller still, since the write buffers may take a half, and the resident tables most of the rest.
-		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()/12)
+		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.
+		// A small node keeps it smaller still. Each miss leaves garbage, and the collector needs the room more.
+		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()/3)
 		release()
-		release = cache.Reserve(int(cache.MaxSize() - needed))
+		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
 		pause := watchInterval
 		if now := e.buffers.bytes.Load(); now != buffered || e.Behind() > 0 {
 			buffered = now

@@ -1,13 +1,14 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/sample"
+	"github.com/ledgerline/ledgerline/internal/frontend/tablesize"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
@@ -44,30 +45,30 @@ func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.Inde
 
 // checkSample refuses a new index that its table's records do not fit. Whatever else is wrong with it is left to
 // the catalog, which knows whether this is a repeated try.
-func (a admin) checkSample(ctx context.Context, b *Backend, create *api.CreateIndex) error {
+func (a admin) checkSample(ctx context.Context, b *Backend, create *api.CreateIndex) *api.Error {
 	if create == nil || create.RestoredFrom != "" || !version.Has(b.Host.View().Format, version.IndexSamples) {
 		return nil
 	}
+	if deadline, ok := ctx.Deadline(); ok { // The change itself needs the rest.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
 	table, err := a.currentTable(ctx, b, create.GetName().GetTable())
-	if errors.Is(err, &api.Error{Code: api.Error_NOT_FOUND}) {
+	if err != nil {
+		table = b.Host.View().TableNamed(create.GetName().GetTable())
+	}
+	if table == nil {
 		return nil
-	} else if err != nil {
-		return err
 	}
 	old := topology.IndexNamed(table, create.Name.Index)
 	isNew := old == nil || old.State == api.Index_FAILED
 	if wellFormed := schema.CheckIndex(table, create) == nil; !wellFormed || !isNew || table.Restoring || table.Dropping {
 		return nil
 	}
-	taken, err := a.takeSample(ctx, b, table, create.Definition, sample.Quick)
-	if e, ok := errors.AsType[*api.Error](err); ok {
-		const text = "the index was not made, since no sample of the table could be read (--skip-sample or \"skip_sample\" goes on without one): %s"
-		return api.Errorf(e.Code, text, e.Message)
-	} else if err != nil {
-		return err
-	}
-	if refusal := sample.Refusal(taken); refusal != nil {
-		return refusal
+	// An index may be made while its table's shards are silent. The caller then hears that they have yet to enforce it.
+	if taken, _ := a.takeSample(ctx, b, table, create.Definition, sample.Quick); taken != nil {
+		return sample.Refusal(taken)
 	}
 	return nil
 }
@@ -87,8 +88,9 @@ func (a admin) currentTable(ctx context.Context, b *Backend, name string) (*api.
 
 func (a admin) takeSample(ctx context.Context, b *Backend, t *api.Table, def *api.IndexDefinition, budget sample.Budget) (*api.IndexSample, error) {
 	from := sample.Source{Table: t, Scan: b.Gateway.Scan, Now: time.Now}
-	if size := a.tableSize(t); size != nil {
-		from.Records = size.Records
+	// The size can take as long as a status does. Without it the sample is only less even.
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 2*statusTimeout {
+		from.Records = cmp.Or(a.tableSize(t), &tablesize.Size{}).Records
 	}
 	return sample.Take(ctx, from, def, budget)
 }

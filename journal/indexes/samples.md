@@ -14,6 +14,7 @@ An index over a path into a list refused six before its build failed.
 | Refuse for duplicates | `index duplicates` needs the failed build, and a write is then refused only for a value that is really taken. `--dry-run` counts them. |
 
 DynamoDB's protocol takes no sample, since DynamoDB accepts such an index. A restore takes none either.
-If no record can be read the index is refused as `unavailable`, since not knowing is no answer. One shard that is down is passed over.
+A shard that is down is passed over. We first refused the index if no record could be read. But the guide promises that a build goes on beside silent shards, and a script that relies on it could no longer be staged.
+So such an index goes unsampled, and only `status`'s warning of invalid writes would tell of a wrong type.
 
 **What it cannot see:** records that are rarer than one in 2,000, and what the application will write tomorrow.

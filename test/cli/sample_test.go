@@ -1,8 +1,16 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 func samples(s shell) {
@@ -32,4 +40,33 @@ func samples(s shell) {
 	s.ok(byShop+" --type at=text --skip-sample", `is ready`)
 	s.ok(byShop+" --type at=text", `is ready`) // To repeat it is to watch it.
 	s.fails("put sampled id=-2 shop=1 at=5", `must be text`)
+}
+
+func TestAnIndexIsMadeThoughNoSampleCanBeRead(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 6})
+	s := newShell(t, cluster)
+	s.ok("table create silent --shards 1", ``)
+	var status describe.Status
+	if err := json.Unmarshal([]byte(s.ok("status --json", `\{.*\}`)), &status); err != nil {
+		t.Fatal(err)
+	}
+	nodesOf := func(kind string) []api.NodeID {
+		return status.Shards[slices.IndexFunc(status.Shards, func(sh describe.Shard) bool { return sh.Kind == kind })].Nodes
+	}
+	// Two of the table's three nodes stall it. The catalog keeps its majority if at most one of them is its own.
+	victims := slices.SortedStableFunc(slices.Values(nodesOf("base")), func(a, b api.NodeID) int {
+		return slices.Index(nodesOf("catalog"), a) - slices.Index(nodesOf("catalog"), b)
+	})[:2]
+	for _, n := range status.Nodes {
+		if slices.Contains(victims, n.ID) {
+			cluster.Kill(slices.IndexFunc(cluster.Nodes(), func(own local.Node) bool { return own.Name == n.Name }))
+		}
+	}
+	create := s.command("index create silent by_x --partition x --shards 1 --no-wait") // It waits for the shard to enforce it.
+	if err := create.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = create.Process.Kill(), create.Wait() }()
+	s.eventually("index show silent by_x", `building`)
 }

@@ -54,3 +54,16 @@ record, which the engine does not keep. The one call that promises an instant, t
 
 A manifest named up to 256 files of each table, and gained a list for each 256. At two cuts a second a week has 4,700 lists a table,
 in a file that is stored at each cut and read ten times a second. So lists now hold 64, and are themselves put into lists.
+
+## Measured
+
+`bench/standby.py` runs both clusters, SeaweedFS and the generator on one machine. It then kills the first cluster, the backup and the follower
+under load, and times `promote` up to the first write. Lags are in ms, as p50 / max. The age is measured from outside, and the others are what replies said.
+
+| Machine | Shards, operations a second | Age of a record | Gets | Pages | First write |
+|---|---|---|---|---|---|
+| Three shared CPUs, one run | 22, 1,000 | 400 / 726 | 443 / 803 | 833 / 1,084 | 0.66 s |
+| The same | 380, 2,000 | 614 / 1,242 | 975 / 1,691 | 1,452 / 3,546 | 0.74 s |
+
+The aim of 2 s at 50,000 operations a second has not been measured. A page's lag is that of the last cut which its index is known to have, and so is
+often one cut more than a get's.

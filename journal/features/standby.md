@@ -40,7 +40,30 @@ record, which the engine does not keep. The one call that promises an instant, t
   noted with a token for each table, which every shard checks after each cut that changes the table, and otherwise every 10 s.
 - **An old backup would have stalled its cuts,** to list the bucket for missing files, and to read every list after each new one.
 
+## Found by a tester
+
+| Find | Remedy |
+|---|---|
+| A table that an application made on the standby took the name of one that was to follow, and stopped all following. | A standby refuses new tables. |
+| A demoted cluster told a retry that nothing was written, though the other side had made it. | It is `outcome_unknown`, unless that cluster has the result itself. |
+| After a switch was called off with the backup down, the backup still said that it had every write. | Calling it off first takes that out of the manifest. |
+| A retried transaction with an id from a fast clock was made twice, since its branches were not told that it was a retry. | They are. |
+| A new call with the other side's `ClientRequestToken` is made twice. | Open. SDKs put a token in every transaction, so refusing them all would stop transactions for 8 minutes. The results would have to come along with the changes. |
+
 ## Cuts twice a second
 
 A manifest named up to 256 files of each table, and gained a list for each 256. At two cuts a second a week has 4,700 lists a table,
 in a file that is stored at each cut and read ten times a second. So lists now hold 64, and are themselves put into lists.
+
+## Measured
+
+`bench/standby.py` runs both clusters, SeaweedFS and the generator on one machine. It then kills the first cluster, the backup and the follower
+under load, and times `promote` up to the first write. Lags are in ms, as p50 / max. The age is measured from outside, and the others are what replies said.
+
+| Machine | Shards, operations a second | Age of a record | Gets | Pages | First write |
+|---|---|---|---|---|---|
+| Three shared CPUs, one run | 22, 1,000 | 400 / 726 | 443 / 803 | 833 / 1,084 | 0.66 s |
+| The same | 380, 2,000 | 614 / 1,242 | 975 / 1,691 | 1,452 / 3,546 | 0.74 s |
+
+The aim of 2 s at 50,000 operations a second has not been measured. A page's lag is that of the last cut which its index is known to have, and so is
+often one cut more than a get's.

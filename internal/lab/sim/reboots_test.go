@@ -114,6 +114,7 @@ func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
 		w.sleep(time.Second)
 		first.crash(true)
 		first.disk, first.stranded = old, w.view.TableNamed(orders).Ranges[0].Shard
+		first.hearsCatalog = true // Until the catalog has answered it, its reboot is not over, and the two would not be in turn.
 		first.boot()
 		w.sleep(3 * time.Second)
 		second.reboot()

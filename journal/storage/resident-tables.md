@@ -89,5 +89,32 @@ On the node above it wrote 0.8 KB for an operation and not 1.1, but reads took 3
 Three nodes with 21 CPUs held 40 million records, 12 GB each, under a cap of 2,288 MiB by eviction.
 
 **The first runs showed no gain at all:** 339 µs at 50,000 a second with the resident tables and without, and refusals at 75,000 and 100,000. The counts said why: garbage, hits in Pebble's cache and wake-ups of readers were as before.
-We had tied being resident to being open, and a limit of 20,000 files, as our machines have, allowed 1,300 of about 2,800 tables. Our small node had 700, and could not show that.
+We had tied being resident to being open, and a limit of 20,000 files, as our machines have, allowed 1,300 tables, where a later load made 3,700. Our small node had 700, and could not show that.
 Pebble could keep 1,700 open, so it too had probably been opening tables again and again in the earlier runs of this size. At 75,000 the deeper level 0 and fivefold levels wrote 2.2 KB for an operation and not 3.0, for 24 µs and not 26.
+The host withheld 0.9% of the CPU over those runs, and as much over the next.
+
+**With that mended** (c06e09b6), on a new load. Each row is one run on a copy of it, after 10 s of warming up, with the default six lanes. No answer was wrong, and we did not audit.
+The last columns are µs for an operation, from a profile of 8 s.
+
+| Offered | For | µs | Lookup p99; slowest write's, ms | Garbage; tables written, KB | Loops and network | Reads | Waking readers, and Go's scheduler | Compactions |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **40,000** | **180 s** | 366 | **6.3; 23** | 12.8; 3.2 | | | | |
+| 40,000 | 20 s | 361 | 6.9; 24 | 13.5; 1.9 | 230 | 37 | 9 | 44 |
+| 50,000 | 20 s | 309 | 11; 34 | 12.5; 2.4 | 184 | 37 | 7 | 47 |
+| 50,000, without resident tables, in the first runs | 20 s | 339 | 32; 91 | 18.7; 2.2 | 174 | 59 | 32 | 25 |
+| 65,000 | 20 s | 262 | 34; 129 | 12.4; 2.3 | 141 | 43 | 6 | 42 |
+| 75,000, with five lanes | 20 s | 225 | 23; 89 | 12.5; 3.0 | 113 | 39 | 4 | 43 |
+| 100,000 | 20 s | 207 | 138,000 calls failed | 14.1; 2.5 | 95 | 39 | 5 | 32 |
+
+**The goal of 100,000 at 150 µs is missed.** 40,000 held for three minutes, once. We did not run ten minutes, nor the old code in turn on the same load, nor PostgreSQL. The row without resident tables is of an
+older commit and another load, so other changes share in the difference.
+
+**Fivefold levels showed no gain here.** The nodes wrote as much as they had with tenfold ones, and compactions took more CPU in these short profiles. We kept them for the benchmark's ten minutes, since a freshly loaded engine must first
+fill its new level. That is a guess, and the two must be run in turn.
+
+## What we would do next
+
+1. **Bring the deeper level 0 back,** and run it in turn. We took it out on the strength of runs in which compactions cost 25 µs. They cost 43 now, so a quarter of them is more than the reads would lose.
+2. **Fewer lanes** at these rates. The loops and the network are half of all CPU or more, as on small data.
+3. **Larger tables from a load,** so that all stay open. About three fifths were opened for each read.
+4. **Garbage.** A node still collects 0.6 times a second. A page that misses its cache copies its rows three times.

@@ -54,7 +54,7 @@ import (
 const (
 	// DefaultKeep is the default of Options.Keep.
 	DefaultKeep = 24 * time.Hour
-	// DefaultEvery keeps a standby within two seconds.
+	// DefaultEvery is short, since a standby is at least so far behind just before each cut.
 	DefaultEvery = 500 * time.Millisecond
 	// DefaultWorkers is the default of Options.Workers.
 	DefaultWorkers   = 16

@@ -64,6 +64,14 @@ under load, and times `promote` up to the first write. Lags are in ms, as p50 / 
 |---|---|---|---|---|---|
 | Three shared CPUs, one run | 22, 1,000 | 400 / 726 | 443 / 803 | 833 / 1,084 | 0.66 s |
 | The same | 380, 2,000 | 614 / 1,242 | 975 / 1,691 | 1,452 / 3,546 | 0.74 s |
+| A quiet machine of 32 cores, 8 for each cluster, 30 s | 380, 38,457 of 50,000 | 7,022 / 13,199 | 8,581 / 16,199 | 9,034 / 16,577 | 2.29 s |
+| The same | 380, 41,993 of 50,000 | 4,076 / 12,127 | 5,218 / 13,362 | 5,592 / 13,367 | 2.49 s |
+| The same | 380, 41,829 of 50,000 | 3,943 / 15,058 | 4,988 / 15,047 | 5,416 / 15,050 | 4.18 s |
 
-The aim of 2 s at 50,000 operations a second has not been measured. A page's lag is that of the last cut which its index is known to have, and so is
+**The aim of 2 s at 50,000 operations a second was missed.** The first cluster did not hold that rate on its 8 CPUs, beside a backup and on a disk that it
+shared with the standby and the bucket: over 1% of its writes failed in each run. It used 5.4 to 5.6 cores, the standby 1.5 to 1.7, the backup 0.25 and the
+follower 0.2. The cause was not traced, and there was no run without the backup. The first guess is that a backup's reads count as bulk work, which an
+overloaded node refuses first, so that the cuts themselves were late. The next step is to give the first cluster more CPUs, and to time the cuts apart from their applying.
+
+A page's lag is that of the last cut which its index is known to have, and so is
 often one cut more than a get's.

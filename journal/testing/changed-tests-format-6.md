@@ -76,7 +76,7 @@ A replica that needs such a voter now campaigns every 150 to 300 ms. In six simu
 
 **That change made `TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator` fail,** at 6 of 40 values of `-shift` and at its own seeds, where it had failed at 1 of 40. Its staging was wrong. The fault that keeps a shard's log from the first
 machine also drops the catalog's answers, so that machine's absence ended only if it happened to lead the catalog when it asked. Otherwise both were absent at the second reboot, which is a documented wait.
-The test now lets those answers through. Its seeds, times and verdict are the same, it passes at all 40 values, and it catches `absent-voter-stays`. **The reviewer wrote this change, so somebody else must check it.**
+The test now lets those answers through. Its seeds, times and verdict are the same, it passes at all 40 values, and it catches `absent-voter-stays`. A second reader checked it: the shard's own log is still kept from the first machine, so it has its target and has not caught up when the second reboots, which is the case that the test names.
 
 ### Looser, with the rule that they test
 

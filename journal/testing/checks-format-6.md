@@ -37,6 +37,36 @@ The main job was timed in turn with 00d62b12 on 32 cores, by `bench sweep --rate
 | 12,000 a second: 00d62b12, void | 2.1 | 21.1 | 540 |
 | d626af3a: void; valid | 1.7; 1.2 | 9.0; 5.3 | 671; 636 |
 
+## Resident tables, floors, early grants, the standby and the operator's features
+
+| Check | Result |
+|---|---|
+| 313 scripts, at 1fb936bd | 300 pass, and none fails. 13 could not be staged (below). |
+| 3,000 new schedules from seed 2710000, at 6930bc5e | All pass. |
+| The outside check of the promises, seed 271031, at cc2de626: members, disks, crashes, mixed | 262,000 calls. It reports 34 breaches of its rule on errors, and the histories have exactly 34 `cursor_expired`, which that rule predates. Every other rule held. |
+| test/outside at b4bd7aaf, seed 271032, and 271033 with an upgrade from 00d62b12 | 941,000 calls, and no breach. A first try of both did not start, since the program had not been built. |
+| A tester, on the main job: 3.8 million calls and over 350 faults | A total that counted a record twice, because of floors, and a stall of sign-ups, because of permits. Both are fixed. It did not run under a cap on memory. |
+| A tester, on the standby and the features: 198 faults and 34 switchovers | Six finds. Five are fixed, among them a transaction that was made twice. A DynamoDB transaction that is repeated after a promotion is still made twice. Also fixed: a feed's snapshot got round `no-scans`, and the TypeScript client ignored `toJSON`. |
+| All checks, at 13ad143a and at cc2de626 | The first failed on a planted bug that no longer fitted, long lines, a stage of slow calls that early grants had hidden, and `skip_sample` during an upgrade. The second failed since the metrics' fixture was no standby. All are mended. |
+
+Of the scripts that could not be staged, six run data format 3 beside this program, which it no longer does. Three of those have copies that pass, of which one is an easier case. Five are those of the tables above.
+
+- *A restored catalog forgets a unique index* makes an index beside silent shards, which the sample refused. That was a broken promise. It is mended, and the script passes.
+- *Half a snapshot* waits for a table of 30 MB, and a small node's are now 2 MB. A copy waits for 10 MB of tables in all, and passes. Nobody else has checked that copy, and it has not been shown to fail on the old bug.
+
+The main job was timed in turn with 00d62b12 on 32 cores, by `bench steady --rate 100000 --duration 60s`. All six audits passed, and no run kept every limit. Only the last is valid.
+
+| In the order run | The host withheld | Slower lookup's p99, ms | Slowest write's | µs an operation |
+|---|--:|--:|--:|--:|
+| 00d62b12 | 142% | failed | failed | 191 |
+| b4bd7aaf | 56% | 770 | failed | 132 |
+| 00d62b12 | 31% | 33 | 479 | 127 |
+| b4bd7aaf | 3.4% | 3.6 | 29 | 151 |
+| 00d62b12 | 2.0% | 1.6 | 41 | 137 |
+| b4bd7aaf | 0.2% | 3.2 | 58 | 148 |
+
+The share is of the CPU time that the run got. **So on small data this version is still slower than 00d62b12:** its lookups' p99 is twice as long, and an operation costs about 8% more.
+
 ## Seeds that failed
 
 | Seed | Cause |

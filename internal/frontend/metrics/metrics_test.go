@@ -50,6 +50,7 @@ func (fakeHost) View() *topology.View {
 	for id := range api.ShardID(7) {
 		d.Shards = append(d.Shards, &api.Shard{Id: id + 1, Members: []*api.Member{{}, {}, {}}})
 	}
+	d.Shards[0].Role = &api.Role{Demotion: &api.Demotion{SinceUs: 1}}
 	return new(topology.View).Apply(d)
 }
 

@@ -67,6 +67,16 @@ The main job was timed in turn with 00d62b12 on 32 cores, by `bench steady --rat
 
 The share is of the CPU time that the run got. **So on small data this version is still slower than 00d62b12:** its lookups' p99 is twice as long, and an operation costs about 8% more.
 
+Three runs of three minutes followed, of 27da4e4b alone. Their audits passed, and no call failed.
+
+| Offered | The host withheld | Slower lookup's p99, ms | Slowest write's | µs an operation | Limits |
+|---|--:|--:|--:|--:|---|
+| 80,000 | 5.2%, so void | 4.6 | 32 | 190 | missed |
+| 80,000, with `--lanes 4` | 0.3% | 2.5 | 22 | 145 | held |
+| 60,000 | 0.6% | 2.0 | 21 | 227 | held |
+
+**What `top` costs.** In the nodes' profiles of 10 s at 60,000 a second, its meters and timelines took about 0.7% of the CPU, leaving out the work that they wrap. We did not compare with a build that lacks them.
+
 ## Seeds that failed
 
 | Seed | Cause |

@@ -192,3 +192,9 @@ func TestSaysWhenTheNodeCannotAnswer(t *testing.T) {
 	}), nil)
 	expect(t, page, "No answer", "this node is starting")
 }
+
+func TestAWarningIsNotShownAsAllIsWell(t *testing.T) {
+	status := cluster(9)
+	status.Problems, status.Warnings = []string{}, []string{"Over 1% of the reads on node n1 take more than 25 ms."}
+	expect(t, render(t, answering(t, status), nil), "1 warning", "reads on node n1")
+}

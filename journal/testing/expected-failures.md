@@ -1,7 +1,7 @@
 # The expected failure of each known issue
 
-Each open bug has a line in the README's known issues, an entry in [the longer list](../../docs/known-issues.md), and a test that
-calls `xfail.Known`. We compared the three in both directions. A test shows one form of its entry, and the last column names the
+Each open bug has an entry in [the known issues](../../docs/known-issues.md), and a test that
+calls `xfail.Known`. We compared the two in both directions. A test shows one form of its entry, and the last column names the
 forms that none shows. Tests with a star were written for this comparison, and each was run 20 times with the race detector.
 
 ## Lost writes

@@ -635,6 +635,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.AfterVersion = m.AfterVersion
 	r.Follower = m.Follower
 	r.FollowedTable = m.FollowedTable
+	r.LastStampMs = m.LastStampMs
 	if rhs := m.Replaces; rhs != nil {
 		tmpContainer := make([]TableID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2130,6 +2131,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if this.FollowedTable != that.FollowedTable {
+		return false
+	}
+	if this.LastStampMs != that.LastStampMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4638,6 +4642,11 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastStampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FollowedTable != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedTable))
 		i--
@@ -6699,6 +6708,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.FollowedTable != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowedTable))
+	}
+	if m.LastStampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11725,6 +11737,25 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FollowedTable |= TableID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStampMs", wireType)
+			}
+			m.LastStampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastStampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -311,7 +311,9 @@ type ChangesReply struct {
 	// Some shard's changes of one commit time have come only in part so far, because of `max_reply_bytes`.
 	InTransaction bool `protobuf:"varint,9,opt,name=in_transaction,json=inTransaction,proto3" json:"in_transaction,omitempty"`
 	// For a backup, from format 6 on: a digest that changes whenever one of the shards may have lost writes. It is never 0.
-	Eras          uint64 `protobuf:"varint,10,opt,name=eras,proto3" json:"eras,omitempty"`
+	Eras uint64 `protobuf:"varint,10,opt,name=eras,proto3" json:"eras,omitempty"`
+	// For a backup, from format 6 on: no stamped write that may still be repeated has a later stamp. It is 0 if there is none.
+	LastStampMs   int64 `protobuf:"varint,11,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *ChangesReply) GetEras() uint64 {
 	return 0
 }
 
+func (x *ChangesReply) GetLastStampMs() int64 {
+	if x != nil {
+		return x.LastStampMs
+	}
+	return 0
+}
+
 // ChangeRank is a change's place in one order of all of a table's changes.
 type ChangeRank struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +489,9 @@ type Change struct {
 	// The commit time, in microseconds since 1970. It is 0 for a record of a snapshot.
 	TimeUs int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The request id of the transaction that made the change, if any. All its changes have the same commit time.
-	Transaction   string `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Transaction string `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// For a backup, from format 6 on: the request id and the digest of a stamped transaction, by which a standby knows its retries.
+	Receipt       []byte `protobuf:"bytes,196,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +566,13 @@ func (x *Change) GetTransaction() string {
 		return x.Transaction
 	}
 	return ""
+}
+
+func (x *Change) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 // FeedPosition is how far a reader has come with the keys of one span of hashes. It holds for any shard that has them.
@@ -845,7 +863,9 @@ type ShardChangesReply struct {
 	// As in ChangesReply.
 	Pasts []uint64 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	// For a backup, from format 6 on: how many eras the shard's hashes have had, with the first.
-	Eras          uint32 `protobuf:"varint,8,opt,name=eras,proto3" json:"eras,omitempty"`
+	Eras uint32 `protobuf:"varint,8,opt,name=eras,proto3" json:"eras,omitempty"`
+	// As in ChangesReply.
+	LastStampMs   int64 `protobuf:"varint,9,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +952,13 @@ func (x *ShardChangesReply) GetPasts() []uint64 {
 func (x *ShardChangesReply) GetEras() uint32 {
 	if x != nil {
 		return x.Eras
+	}
+	return 0
+}
+
+func (x *ShardChangesReply) GetLastStampMs() int64 {
+	if x != nil {
+		return x.LastStampMs
 	}
 	return 0
 }
@@ -1209,7 +1236,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xc0\x02\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xe4\x02\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1222,18 +1249,20 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x05pasts\x18\b \x03(\x04R\x05pasts\x12%\n" +
 	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\x12\x12\n" +
 	"\x04eras\x18\n" +
-	" \x01(\x04R\x04eras\"7\n" +
+	" \x01(\x04R\x04eras\x12\"\n" +
+	"\rlast_stamp_ms\x18\v \x01(\x03R\vlastStampMs\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\x06R\x03tie\"\xa3\x01\n" +
+	"\x03tie\x18\x02 \x01(\x06R\x03tie\"\xbe\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x03 \x01(\fR\x03old\x12!\n" +
 	"\aversion\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12!\n" +
-	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\"\xf8\x01\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\x12\x19\n" +
+	"\areceipt\x18\xc4\x01 \x01(\fR\areceipt\"\xf8\x01\n" +
 	"\fFeedPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x17\n" +
@@ -1257,7 +1286,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12\x1d\n" +
 	"\n" +
 	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\x9a\x02\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xbe\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1267,7 +1296,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
 	"\x05pasts\x18\a \x03(\x04R\x05pasts\x12\x12\n" +
-	"\x04eras\x18\b \x01(\rR\x04eras\"\xd1\x01\n" +
+	"\x04eras\x18\b \x01(\rR\x04eras\x12\"\n" +
+	"\rlast_stamp_ms\x18\t \x01(\x03R\vlastStampMs\"\xd1\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

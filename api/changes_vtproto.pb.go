@@ -86,6 +86,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r.Trimmed = m.Trimmed.CloneVT()
 	r.InTransaction = m.InTransaction
 	r.Eras = m.Eras
+	r.LastStampMs = m.LastStampMs
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -149,6 +150,11 @@ func (m *Change) CloneVT() *Change {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Old = tmpBytes
+	}
+	if rhs := m.Receipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Receipt = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -247,6 +253,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 	r.NextBytes = m.NextBytes
 	r.Trimmed = m.Trimmed.CloneVT()
 	r.Eras = m.Eras
+	r.LastStampMs = m.LastStampMs
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -491,6 +498,9 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 	if this.Eras != that.Eras {
 		return false
 	}
+	if this.LastStampMs != that.LastStampMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -545,6 +555,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.Transaction != that.Transaction {
+		return false
+	}
+	if string(this.Receipt) != string(that.Receipt) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -716,6 +729,9 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 		}
 	}
 	if this.Eras != that.Eras {
+		return false
+	}
+	if this.LastStampMs != that.LastStampMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1056,6 +1072,11 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastStampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Eras != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
 		i--
@@ -1226,6 +1247,15 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Receipt) > 0 {
+		i -= len(m.Receipt)
+		copy(dAtA[i:], m.Receipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Receipt)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Transaction) > 0 {
 		i -= len(m.Transaction)
@@ -1548,6 +1578,11 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastStampMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Eras != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
@@ -1946,6 +1981,9 @@ func (m *ChangesReply) SizeVT() (n int) {
 	if m.Eras != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Eras))
 	}
+	if m.LastStampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1991,6 +2029,10 @@ func (m *Change) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
 	}
 	l = len(m.Transaction)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Receipt)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2131,6 +2173,9 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 	}
 	if m.Eras != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Eras))
+	}
+	if m.LastStampMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3084,6 +3129,25 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStampMs", wireType)
+			}
+			m.LastStampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastStampMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3381,6 +3445,37 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Transaction = stringValue
+			iNdEx = postIndex
+		case 196:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Receipt = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4298,6 +4393,25 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Eras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStampMs", wireType)
+			}
+			m.LastStampMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastStampMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

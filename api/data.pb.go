@@ -490,7 +490,11 @@ type WriteRequest struct {
 	// Only in a transaction: an update or a delete that finds no record does nothing, instead of failing with NOT_FOUND.
 	MayBeAbsent bool `protobuf:"varint,195,opt,name=may_be_absent,json=mayBeAbsent,proto3" json:"may_be_absent,omitempty"`
 	// Only for `ledgerline restore --follow`: the secret number by which a standby's tables take its writes.
-	Follower      uint64 `protobuf:"fixed64,50,opt,name=follower,proto3" json:"follower,omitempty"`
+	Follower uint64 `protobuf:"fixed64,50,opt,name=follower,proto3" json:"follower,omitempty"`
+	// Only with `follower`, in a CHECK: the record's shard is to keep this, a Change's receipt, as the result of that transaction.
+	Receipt []byte `protobuf:"bytes,51,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With `retry`: all earlier tries went to this cluster, and none to one that it has taken over from. From format 6 on.
+	TriedOnlyHere bool `protobuf:"varint,52,opt,name=tried_only_here,json=triedOnlyHere,proto3" json:"tried_only_here,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +653,20 @@ func (x *WriteRequest) GetFollower() uint64 {
 		return x.Follower
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetTriedOnlyHere() bool {
+	if x != nil {
+		return x.TriedOnlyHere
+	}
+	return false
 }
 
 type WriteReply struct {
@@ -1200,7 +1218,9 @@ type TransactRequest struct {
 	MaxReplyBytes uint32 `protobuf:"varint,6,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
 	// For a stamped transaction that may arrive twice without being marked as a retry. Unless this is 0, a refusal holds
 	// for just the tries that have the same number, and leaves the request id free for another call.
-	Invocation    uint64 `protobuf:"fixed64,7,opt,name=invocation,proto3" json:"invocation,omitempty"`
+	Invocation uint64 `protobuf:"fixed64,7,opt,name=invocation,proto3" json:"invocation,omitempty"`
+	// As in WriteRequest.
+	TriedOnlyHere bool `protobuf:"varint,8,opt,name=tried_only_here,json=triedOnlyHere,proto3" json:"tried_only_here,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1302,13 @@ func (x *TransactRequest) GetInvocation() uint64 {
 		return x.Invocation
 	}
 	return 0
+}
+
+func (x *TransactRequest) GetTriedOnlyHere() bool {
+	if x != nil {
+		return x.TriedOnlyHere
+	}
+	return false
 }
 
 type TransactReply struct {
@@ -2997,7 +3024,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\vRECORD_BUSY\x10\xc5\x01\x12\x1a\n" +
 	"\x15TRANSACTION_TOO_LARGE\x10\xc6\x01B\t\n" +
 	"\a_lag_msB\a\n" +
-	"\x05_item\"\xa2\x05\n" +
+	"\x05_item\"\xe4\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1e.ledgerline.v1.WriteRequest.OpR\x02op\x12\x10\n" +
@@ -3020,7 +3047,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x11return_on_failure\x18\x0f \x01(\bR\x0freturnOnFailure\x12\x18\n" +
 	"\astamped\x18\x1e \x01(\bR\astamped\x12#\n" +
 	"\rmay_be_absent\x18\xc3\x01 \x01(\bR\vmayBeAbsent\x12\x1a\n" +
-	"\bfollower\x182 \x01(\x06R\bfollower\"0\n" +
+	"\bfollower\x182 \x01(\x06R\bfollower\x12\x18\n" +
+	"\areceipt\x183 \x01(\fR\areceipt\x12&\n" +
+	"\x0ftried_only_here\x184 \x01(\bR\rtriedOnlyHere\"0\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -3061,7 +3090,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xf8\x01\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xa0\x02\n" +
 	"\x0fTransactRequest\x123\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x1d\n" +
 	"\n" +
@@ -3072,7 +3101,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x0fmax_reply_bytes\x18\x06 \x01(\rR\rmaxReplyBytes\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\a \x01(\x06R\n" +
-	"invocation\"\xf1\x01\n" +
+	"invocation\x12&\n" +
+	"\x0ftried_only_here\x18\b \x01(\bR\rtriedOnlyHere\"\xf1\x01\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
 	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x1c\n" +

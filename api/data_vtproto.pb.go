@@ -86,6 +86,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.Stamped = m.Stamped
 	r.MayBeAbsent = m.MayBeAbsent
 	r.Follower = m.Follower
+	r.TriedOnlyHere = m.TriedOnlyHere
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -116,6 +117,11 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Actions = tmpContainer
+	}
+	if rhs := m.Receipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Receipt = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -367,6 +373,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r.MayMove = m.MayMove
 	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Invocation = m.Invocation
+	r.TriedOnlyHere = m.TriedOnlyHere
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -1095,6 +1102,12 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if this.Follower != that.Follower {
 		return false
 	}
+	if string(this.Receipt) != string(that.Receipt) {
+		return false
+	}
+	if this.TriedOnlyHere != that.TriedOnlyHere {
+		return false
+	}
 	if this.MayBeAbsent != that.MayBeAbsent {
 		return false
 	}
@@ -1437,6 +1450,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 		return false
 	}
 	if this.Invocation != that.Invocation {
+		return false
+	}
+	if this.TriedOnlyHere != that.TriedOnlyHere {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2461,6 +2477,27 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.TriedOnlyHere {
+		i--
+		if m.TriedOnlyHere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.Receipt) > 0 {
+		i -= len(m.Receipt)
+		copy(dAtA[i:], m.Receipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Receipt)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.Follower != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Follower))
@@ -3149,6 +3186,16 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TriedOnlyHere {
+		i--
+		if m.TriedOnlyHere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Invocation != 0 {
 		i -= 8
@@ -4996,6 +5043,13 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Follower != 0 {
 		n += 10
 	}
+	l = len(m.Receipt)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TriedOnlyHere {
+		n += 3
+	}
 	if m.MayBeAbsent {
 		n += 3
 	}
@@ -5218,6 +5272,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 	}
 	if m.Invocation != 0 {
 		n += 9
+	}
+	if m.TriedOnlyHere {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6752,6 +6809,57 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Follower = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Receipt = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TriedOnlyHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TriedOnlyHere = bool(v != 0)
 		case 195:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayBeAbsent", wireType)
@@ -8095,6 +8203,26 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Invocation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TriedOnlyHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TriedOnlyHere = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

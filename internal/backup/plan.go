@@ -121,7 +121,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		if existing == nil {
 			origin := originOf(t, c, m.Cluster == view.Cluster)
 			if r.follower != 0 {
-				origin.Follower, origin.FollowedTable = r.follower, c.TableID
+				origin.Follower, origin.FollowedTable, origin.LastStampMs = r.follower, c.TableID, c.LastStampMs
 			}
 			t.creation = r.creation(t, origin)
 		}

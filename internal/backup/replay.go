@@ -31,6 +31,8 @@ type replay struct {
 	baseUs, atUs int64
 	// onlyChanges has it pass on just the keys that have changed, the deleted ones too.
 	onlyChanges bool
+	// receipt, unless nil, is given each change that counts and has one, even if a later change replaces it. Its calls do not overlap.
+	receipt func(key, receipt []byte)
 	// Unless shares is 0, it passes on only the changed keys whose hashes leave share when divided by that (shares.go).
 	share, shares uint64
 
@@ -163,8 +165,15 @@ func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, c := range changes {
-		if key := keys[i]; key != nil && c.TimeUs <= p.atUs && c.TimeUs > max(p.last[string(key)].timeUs, p.baseUs) {
+		key := keys[i]
+		if key == nil || c.TimeUs <= p.baseUs || c.TimeUs > p.atUs {
+			continue
+		}
+		if c.TimeUs > p.last[string(key)].timeUs {
 			p.last[string(key)] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Key), bytes.Clone(c.Record)}
+		}
+		if p.receipt != nil && len(c.Receipt) > 0 {
+			p.receipt(key, bytes.Clone(c.Receipt))
 		}
 	}
 	return nil

@@ -82,6 +82,7 @@ func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs 
 		s.cursor, s.eras, more = page.Cursor, page.Eras, page.InSnapshot || page.More && untilUs != 0
 		b.mu.Lock()
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, page.NowUs)
+		t.LastStampMs = max(t.LastStampMs, page.LastStampMs)
 		b.mu.Unlock()
 		if s.size() >= b.FileBytes || !more && s.size() >= b.FileBytes/keptPart {
 			if err := b.flush(ctx, t, s); err != nil {

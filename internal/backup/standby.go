@@ -161,8 +161,6 @@ func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
 	switch {
 	case m.Cluster == view.Cluster:
 		return fmt.Errorf("%v has a backup of this very cluster; give --addr of the cluster that is to be the standby", f.store)
-	case m.ThroughUs != 0 && m.NewTables == nil:
-		return fmt.Errorf("the backup at %v is from before data format 5; upgrade its cluster first", f.store)
 	case following.GetPromoting():
 		return errors.New("this standby is being promoted; if that was interrupted, run `ledgerline promote` again")
 	case following != nil && following.Backup != m.ID && !f.Replace:
@@ -193,6 +191,8 @@ func (f *follower) copies(view *topology.View, m *archive.Manifest) ([]*archive.
 	_, copies, err := m.Choose(f.store, m.ThroughUs, nil)
 	for _, c := range copies {
 		switch t := view.TableNamed(c.Table); {
+		case c.Eras == 0: // It has neither receipts nor API keys.
+			return nil, fmt.Errorf("the backup at %v is from before data format 6; upgrade its cluster first", f.store)
 		case t == nil, t.Standby != nil, t.Dropping:
 		case view.Role().GetFollowing() != nil:
 			return nil, fmt.Errorf("the backup has a table %q, and the standby has one of that name from before it followed; "+

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/handover"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 )
 
 // A standby's records change by ordinary writes, so its indexes keep their promises. The writes of one cut have no order,
@@ -31,9 +32,12 @@ var errInDoubt = errors.New("the standby has left a change in doubt")
 // applyChanges gives each key that has changed its last record. If the table's indexes refuse that, they make way and are
 // built again. That takes a ring of records too large for a transaction, or an index that the other cluster was without for a while.
 func (f *follower) applyChanges(ctx context.Context, t followed, toUs int64) error {
-	waiting, err := f.writeChanges(ctx, t, toUs)
+	waiting, receipts, err := f.writeChanges(ctx, t, toUs)
 	if err == nil && len(waiting) > 0 {
 		err = f.handOver(ctx, t.Table, waiting)
+	}
+	if err == nil { // They come last, so that the token in a result covers its record.
+		_, err = f.writeAll(ctx, receipts)
 	}
 	if errors.Is(err, client.ErrDuplicate) && !errors.Is(err, errInDoubt) { // The holder may have lost the write that gave the value up.
 		if err := f.tokens.check(ctx, f.client, t.Id, 0); err != nil {
@@ -57,13 +61,17 @@ func (f *follower) applyChanges(ctx context.Context, t followed, toUs int64) err
 	return f.applyChanges(ctx, t, toUs)
 }
 
-// writeChanges returns the writes that a unique index has refused.
-func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (waiting []*api.WriteRequest, _ error) {
+// writeChanges returns the writes that a unique index has refused, and those that are to store receipts (base/receipts.go).
+func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (waiting, receipts []*api.WriteRequest, _ error) {
 	r, err := newReplayAfter(ctx, f.store, t.copy, t.fromUs, toUs)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r.workers, r.memoryBytes = f.Workers, max(f.MemoryBytes/tablesAtOnce, 1)
+	r.receipt = func(key, receipt []byte) {
+		check := &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_CHECK, Key: keys.Document(t.Key, key), Receipt: receipt, Follower: f.secret}
+		receipts = append(receipts, check)
+	}
 	var mu sync.Mutex
 	var failures error
 	// The context of a batch ends when another has failed, which would leave its writes in doubt.
@@ -83,7 +91,7 @@ func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (wa
 		waiting, failures = append(waiting, refused...), worse(failures, err)
 		return err
 	})
-	return waiting, worse(err, failures)
+	return waiting, receipts, worse(err, failures)
 }
 
 // worse returns one of two errors, which says so if either has left a write in doubt.

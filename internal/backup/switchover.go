@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -79,6 +80,8 @@ type Promoted struct {
 	// Planned says that the other cluster was demoted, and that the cut has all its writes.
 	Planned bool     `json:"planned"`
 	Tables  []string `json:"tables"`
+	// TokensFrom, unless zero, is until when some table refuses DynamoDB's transactions, at the default --request-retention.
+	TokensFrom time.Time `json:"tokens_from,omitzero"`
 }
 
 // Promote takes a standby to its backup's last cut, and lets its tables take writes. It also undoes a demotion.
@@ -125,6 +128,9 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 	for _, t := range view.Tables() {
 		if !t.Restoring && !t.Dropping {
 			promoted.Tables = append(promoted.Tables, t.Name)
+		}
+		if from := schema.ReceiptsWholeFrom(t, schema.DefaultRequestRetention); from.After(c.Now()) && from.After(promoted.TokensFrom) {
+			promoted.TokensFrom = from.UTC()
 		}
 	}
 	return promoted, nil

@@ -2254,7 +2254,9 @@ type StoredChange struct {
 	Old     []byte `protobuf:"bytes,4,opt,name=old,proto3" json:"old,omitempty"`
 	Patched bool   `protobuf:"varint,5,opt,name=patched,proto3" json:"patched,omitempty"`
 	// The request id of its transaction, if any.
-	Transaction   []byte `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Transaction []byte `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The digest of that transaction, if it is stamped. A part that found no record has a row just for this. From format 6 on.
+	Digest        []byte `protobuf:"bytes,196,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2320,6 +2322,13 @@ func (x *StoredChange) GetPatched() bool {
 func (x *StoredChange) GetTransaction() []byte {
 	if x != nil {
 		return x.Transaction
+	}
+	return nil
+}
+
+func (x *StoredChange) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -3172,13 +3181,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aCapture\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
-	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\x98\x01\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\xb1\x01\n" +
 	"\fStoredChange\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
 	"\apatched\x18\x05 \x01(\bR\apatched\x12!\n" +
-	"\vtransaction\x18\xc3\x01 \x01(\fR\vtransaction\"\xf8\x02\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\fR\vtransaction\x12\x17\n" +
+	"\x06digest\x18\xc4\x01 \x01(\fR\x06digest\"\xf8\x02\n" +
 	"\bCaptured\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
 	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +

@@ -204,6 +204,8 @@ type TxnStep struct {
 	// An earlier try may have been sent. Before format 6 it is set only for a stamped transaction.
 	StampedRetry bool `protobuf:"varint,11,opt,name=stamped_retry,json=stampedRetry,proto3" json:"stamped_retry,omitempty"`
 	// As in v1.TransactRequest.
+	TriedOnlyHere bool `protobuf:"varint,13,opt,name=tried_only_here,json=triedOnlyHere,proto3" json:"tried_only_here,omitempty"`
+	// As in v1.TransactRequest.
 	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
 	Invocation    uint64 `protobuf:"fixed64,24,opt,name=invocation,proto3" json:"invocation,omitempty"`
 	Fingerprint   uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -304,6 +306,13 @@ func (x *TxnStep) GetStamped() bool {
 func (x *TxnStep) GetStampedRetry() bool {
 	if x != nil {
 		return x.StampedRetry
+	}
+	return false
+}
+
+func (x *TxnStep) GetTriedOnlyHere() bool {
+	if x != nil {
+		return x.TriedOnlyHere
 	}
 	return false
 }
@@ -870,7 +879,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa3\x06\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xcb\x06\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -880,6 +889,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12\x18\n" +
 	"\astamped\x18\x06 \x01(\bR\astamped\x12#\n" +
 	"\rstamped_retry\x18\v \x01(\bR\fstampedRetry\x12&\n" +
+	"\x0ftried_only_here\x18\r \x01(\bR\rtriedOnlyHere\x12&\n" +
 	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\x18 \x01(\x06R\n" +

@@ -50,6 +50,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.InOrder = m.InOrder
 	r.Stamped = m.Stamped
 	r.StampedRetry = m.StampedRetry
+	r.TriedOnlyHere = m.TriedOnlyHere
 	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Invocation = m.Invocation
 	r.Fingerprint = m.Fingerprint
@@ -371,6 +372,9 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 		return false
 	}
 	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
+	if this.TriedOnlyHere != that.TriedOnlyHere {
 		return false
 	}
 	if string(this.Digest) != string(that.Digest) {
@@ -825,6 +829,16 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.TriedOnlyHere {
+		i--
+		if m.TriedOnlyHere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.MaxReplyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
@@ -1484,6 +1498,9 @@ func (m *TxnStep) SizeVT() (n int) {
 	if m.MaxReplyBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
 	}
+	if m.TriedOnlyHere {
+		n += 2
+	}
 	l = len(m.Digest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2109,6 +2126,26 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TriedOnlyHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TriedOnlyHere = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)

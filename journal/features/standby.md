@@ -48,7 +48,27 @@ record, which the engine does not keep. The one call that promises an instant, t
 | A demoted cluster told a retry that nothing was written, though the other side had made it. | It is `outcome_unknown`, unless that cluster has the result itself. |
 | After a switch was called off with the backup down, the backup still said that it had every write. | Calling it off first takes that out of the manifest. |
 | A retried transaction with an id from a fast clock was made twice, since its branches were not told that it was a retry. | They are. |
-| A new call with the other side's `ClientRequestToken` is made twice. | Open. SDKs put a token in every transaction, so refusing them all would stop transactions for 8 minutes. The results would have to come along with the changes. |
+| A new call with the other side's `ClientRequestToken` is made twice. | Its result comes along with its changes: see below. |
+| Fresh writes just after a promotion were `invalid`. A client marks its own second try as a retry, and one that goes by way of another node. | Such a try also says that it was only ever sent to this cluster. |
+
+## Receipts
+
+SDKs put a token in every transaction, and a new call that repeats one looks like any first try. So refusing what cannot be told would stop all
+of DynamoDB's transactions for over ten minutes after every promotion. Instead each change of such a transaction is captured with 32 bytes,
+its id and digest, and the follower has the record's shard keep those as a result (`base/receipts.go`). That costs the standby one more small write for each part.
+
+| Case | Handling |
+|---|---|
+| A later change of the same cut replaces the record | Receipts are taken from all changes, and not only from each key's last. |
+| A check | It has no change, and its result is empty anyway. One result shows that the whole has committed. |
+| A delete that finds no record | It is captured as a delete, which feeds leave out. Otherwise its repeat would delete a record that was made since. |
+| Only checks | They are made again, which changes nothing. |
+| A long backlog | A receipt is left out once its token is too old, or it would swallow a call that uses the token anew. |
+| Transactions from before the table was restored | They have no receipts. The backup notes the table's latest stamp, and the promoted table refuses stamped transactions until 12.5 minutes after that. `promote` says so. |
+
+The last case meets a standby that is promoted within minutes of its first restore, as in a quick switch back. To close it, a snapshot would have to carry
+the shards' results, which no restore needs. Reading the last ten minutes of changes in `promote` lost too: that is 18 million at 30,000 writes a second, and it needs the bucket.
+A backup from before data format 6 has no receipts, and is no longer followed.
 
 ## Cuts twice a second
 

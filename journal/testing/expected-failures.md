@@ -21,7 +21,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
-| A `ClientRequestToken` is unknown to a promoted standby | `TestATransactionThatIsRetriedAcrossAPromotionIsNotMadeTwice` | |
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
 | An exact walk across the rise to format 6 | `TestAMoveThatARestartedSourceMadeAtFormat5EndsAWalkAtARebuild` | |

@@ -96,6 +96,8 @@ type Copy struct {
 	// changed, so that the copy may lack writes which the cluster had for a while.
 	Eras   uint64 `json:"eras,omitempty"`
 	Doubts []Span `json:"doubts,omitempty"`
+	// LastStampMs is as in api.ChangesReply, for all its moments.
+	LastStampMs int64 `json:"last_stamp_ms,omitempty"`
 	// Its files are those in the Lists, and then the Files.
 	Lists []File `json:"lists,omitempty"`
 	Files []File `json:"files"`

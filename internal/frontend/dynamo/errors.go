@@ -100,6 +100,8 @@ func translate(err error) *exception {
 	switch message, worded := messagesByReason[cause.GetReason()]; {
 	case e.name == "":
 		e.name, e.message = "InternalServerError", err.Error()
+	case untimely(cause) && cause.Reason == api.Error_STANDBY:
+		e.name = "ServiceUnavailable"
 	case untimely(cause): // The SDK will sign another try, at a later time.
 		e.name = "ServiceUnavailable"
 		e.message = "The request's X-Amz-Date is ahead of the cluster's time, or from before the table was made, or too old " +

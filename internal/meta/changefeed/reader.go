@@ -41,6 +41,8 @@ type Reader struct {
 	heardAt time.Time
 	// trimmed is the highest that has come with a first position.
 	trimmed *api.ChangeRank
+	// lastStampMs is the latest that any shard has told.
+	lastStampMs int64
 	// divides says that a page may end within a commit (partial.go).
 	divides bool
 }
@@ -166,6 +168,7 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p := c.part
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
 	p.pasts, p.eras = reply.Pasts, reply.Eras
+	r.lastStampMs = max(r.lastStampMs, reply.LastStampMs)
 	if p.at.Next != nil {
 		dropBefore(p.at.Next, reply)
 	}
@@ -286,7 +289,7 @@ func (r *Reader) takeAnswer(p *part) {
 }
 
 func (r *Reader) finish(now time.Time) *api.ChangesReply {
-	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts(), Eras: r.eras()}
+	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts(), Eras: r.eras(), LastStampMs: r.lastStampMs}
 	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
 	if r.nowUs != 0 {
 		nowUs = r.nowUs + now.Sub(r.heardAt).Microseconds()

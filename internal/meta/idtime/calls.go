@@ -19,8 +19,8 @@ const callHashBits = 32
 
 func hashOfCall(call []byte) uint32 { return uint32(xxhash.Sum64(call)) }
 
-// lastStamp returns the time of the latest stamp in a set, or 0.
-func (spans Spans) lastStamp() (last int64) {
+// LastStamp returns the time of the latest stamp in a set, or 0.
+func (spans Spans) LastStamp() (last int64) {
 	for _, s := range spans {
 		if s.Last < 0 {
 			last = max(last, LastOf(s))
@@ -31,7 +31,7 @@ func (spans Spans) lastStamp() (last int64) {
 
 // ListCalls lists some calls, whose stamps are in a set.
 func ListCalls(calls [][]byte, stamps Spans) *api.TakenCalls {
-	list, seconds := &api.TakenCalls{}, uint64(stamps.lastStamp()+999)/1000
+	list, seconds := &api.TakenCalls{}, uint64(stamps.LastStamp()+999)/1000
 	for _, call := range calls {
 		list.Calls = append(list.Calls, seconds<<callHashBits|uint64(hashOfCall(call)))
 	}
@@ -41,7 +41,7 @@ func ListCalls(calls [][]byte, stamps Spans) *api.TakenCalls {
 // OrUnlisted returns the list for a set of stamps. If that is nil, it returns one which says that their calls are unknown.
 func OrUnlisted(list *api.TakenCalls, stamps Spans) *api.TakenCalls {
 	if list == nil {
-		return &api.TakenCalls{UnlistedUntilMs: stamps.lastStamp()}
+		return &api.TakenCalls{UnlistedUntilMs: stamps.LastStamp()}
 	}
 	return list
 }

@@ -62,7 +62,9 @@ func TestAFingerprintCoversEveryFieldThatSaysWhatAWriteDoes(t *testing.T) {
 }
 
 func coversEveryField[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest) Sum) {
-	without := []protoreflect.Name{"table", "request_id", "retry", "stamped", "follower", "return_record", "return_old", "return_on_failure"}
+	without := []protoreflect.Name{
+		"table", "request_id", "retry", "tried_only_here", "stamped", "follower", "receipt", "return_record", "return_old", "return_on_failure",
+	}
 	w := &api.WriteRequest{}
 	var vary func(m protoreflect.Message, depth int)
 	vary = func(m protoreflect.Message, depth int) {

@@ -159,7 +159,7 @@ func asSingleWrite(w *api.WriteRequest) (*api.WriteRequest, error) {
 	switch {
 	case w == nil:
 		return nil, invalid("the write is empty")
-	case len(w.RequestId) > 0 || w.Retry || w.Stamped:
+	case len(w.RequestId)+len(w.Receipt) > 0 || w.Retry || w.Stamped:
 		return nil, invalid("request_id and retry belong to the whole transaction, and not to a part")
 	case w.Op != api.WriteRequest_CHECK && !w.MayBeAbsent:
 		return w, nil

@@ -120,7 +120,7 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 		return invalid("the write asks for something that this version of Ledgerline does not know")
 	case w.Retry && len(w.RequestId) == 0:
 		return invalid("retry needs the request_id of the earlier try")
-	case w.Op == api.WriteRequest_CHECK || w.MayBeAbsent:
+	case w.Op == api.WriteRequest_CHECK && len(w.Receipt) == 0 || w.MayBeAbsent:
 		return invalid("a check and may_be_absent are only for the parts of a transaction")
 	case w.IfAbsent && w.IfVersion != nil:
 		return invalid("if_absent and if_version cannot both hold: give one")
@@ -134,6 +134,9 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 		if _, err := ParseRequestID(w.RequestId); err != nil {
 			return err
 		}
+	}
+	if len(w.Receipt) > 0 {
+		return checkReceipt(w)
 	}
 	switch w.Op {
 	case api.WriteRequest_PUT:

@@ -45,7 +45,7 @@ func (d *Dispatcher) StartWrite(c Caller, req *api.WriteRequest, callback func(*
 		k.id = drawID(d.TimeForIDs())
 		id = k.id[:]
 	}
-	k.setWrite(req, id)
+	k.setOwnWrite(req, id)
 	k.begin(c, writeLocator(req), now, func(reply *api.NativeReply, lent *loan, err error) {
 		if err != nil && len(req.RequestId) == 0 && d.heedClock(err) {
 			go callAside(d, c, d.Write, req, now, callback)

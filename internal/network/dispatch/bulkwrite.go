@@ -132,7 +132,7 @@ func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
 		case refusal == nil, refusal.Logged && refusal.Code != api.Error_INVALID:
 		case inDoubt:
 			retry := copyWrite(new(api.WriteRequest), req.Writes[i], req.Writes[i].RequestId)
-			retry.Retry = true
+			retry.Retry, retry.TriedOnlyHere = true, true
 			retries.Go(func() { b.sendSingle(ctx, at, retry, func() bool { return false }) }) // To stop would leave it in doubt.
 		case refusal.Code == api.Error_OVERLOADED, refusal.Final() && refusal.Code != api.Error_INVALID:
 		case b.stopped():

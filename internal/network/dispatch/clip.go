@@ -31,7 +31,7 @@ func clipRecords(reply *api.NativeReply) {
 	}
 	if page := reply.Changes; page != nil {
 		for _, c := range page.Changes {
-			clip(&c.Key, &c.Record, &c.Old)
+			clip(&c.Key, &c.Record, &c.Old, &c.Receipt)
 		}
 		if place := page.To.GetSnapshot(); place != nil {
 			clip(&place.Key)

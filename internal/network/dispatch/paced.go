@@ -28,7 +28,7 @@ func (d *Dispatcher) writePaced(ctx context.Context, req *api.WriteRequest, stop
 		reply, err = withRequestID(d, req.RequestId, func(id []byte) (*api.WriteReply, error) {
 			k := d.newCall()
 			k.turn = turn
-			k.setWrite(req, id)
+			k.setOwnWrite(req, id)
 			reply, err := k.do(ctx, writeLocator(req))
 			return reply.GetWrite(), err
 		})

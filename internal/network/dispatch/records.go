@@ -44,7 +44,7 @@ func (d *Dispatcher) heedClock(err error) (refused bool) {
 
 func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
 	k := d.newCall()
-	k.setWrite(req, id)
+	k.setOwnWrite(req, id)
 	reply, err := k.do(ctx, writeLocator(req))
 	return reply.GetWrite(), err
 }
@@ -70,11 +70,23 @@ func (k *call) setWrite(req *api.WriteRequest, id []byte) {
 	copyWrite(&k.write, req, id)
 }
 
+// setOwnWrite is setWrite for a call that is about to be sent.
+func (k *call) setOwnWrite(req *api.WriteRequest, id []byte) {
+	k.setWrite(req, id)
+	k.write.TriedOnlyHere = k.owner.triedOnlyHere(req.Retry, req.TriedOnlyHere)
+}
+
+// triedOnlyHere keeps a call's own retries from being taken for those of a write that was first sent to another cluster.
+// Only a cluster that has a role asks, and an older one would not know the field.
+func (d *Dispatcher) triedOnlyHere(retry, said bool) bool {
+	return (!retry || said) && d.View().Role() != nil
+}
+
 // copyWrite makes one write a shallow copy of another, under some id, and returns it.
 func copyWrite(into, req *api.WriteRequest, id []byte) *api.WriteRequest {
 	*into = api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
-		RequestId: id, Retry: req.Retry, Stamped: req.Stamped, Follower: req.Follower,
+		RequestId: id, Retry: req.Retry, TriedOnlyHere: req.TriedOnlyHere, Stamped: req.Stamped, Follower: req.Follower, Receipt: req.Receipt,
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,
 		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
 	}

@@ -44,6 +44,7 @@ func (d *Dispatcher) transact(
 ) (*api.TransactReply, error) {
 	var places []schema.Place
 	sent := &api.TransactRequest{Writes: req.Writes, RequestId: id, Retry: req.Retry, Stamped: req.Stamped}
+	sent.TriedOnlyHere = d.triedOnlyHere(req.Retry, req.TriedOnlyHere)
 	k := d.newCall()
 	k.request.Transact = sent
 	native, err := k.do(ctx, func(view *topology.View) (target, error) {

@@ -136,7 +136,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
 	// No other refusal may come before the look for a result, since Refuse may log one under this key.
-	if err := cmp.Or(b.untimely(w.request, b.step.StampedRetry), b.reads.withheldAny(w.key)); err != nil {
+	if err := cmp.Or(b.partTakenElsewhere(w.request, b.step), b.untimely(w.request, b.step.StampedRetry), b.reads.withheldAny(w.key)); err != nil {
 		return &wire.TxnOutcome{Refusal: err}, 0, true
 	}
 	c := w.slot.parts.Reset()
@@ -156,7 +156,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	if refusal != nil {
 		return &wire.TxnOutcome{Refusal: refusal}, w.oldBytes, true
 	}
-	if c.Capture != nil {
+	if b.addReceipt(w); c.Capture != nil {
 		requestID, _ := schema.ParseRequestID(b.step.RequestId) // The home has checked it.
 		c.Capture.Change.Transaction = requestID.Bytes()
 	}

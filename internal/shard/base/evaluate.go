@@ -36,6 +36,9 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 		return l.addRepair(w, old)
 	case (l.table.Standby != nil || w.Follower != 0) && !l.follows(w.Follower):
 		return l.refuseOnStandby(w)
+	case len(w.Receipt) > 0:
+		l.keepReceipt(w)
+		return nil
 	}
 	if err := w.checkConditions(l.evaluator(), old); err != nil || w.Op == api.WriteRequest_CHECK {
 		return err

@@ -50,15 +50,6 @@ func (f *resultFinder) mayBeInherited(request []byte, retry bool, now time.Time)
 	return inherited.Hold(millisOf(request)) || idtime.Early(f.table.EarlyIds).Hold(digestOf(request))
 }
 
-// predatesPromotion reports whether a request can have been among the writes that came from another cluster.
-func (f *resultFinder) predatesPromotion(request []byte) bool {
-	lead := schema.MaxClockLead
-	if stamped(request) {
-		lead += schema.StampSpread(f.options.Retention)
-	}
-	return f.table.PromotedCutMs != 0 && millisOf(request) <= f.table.PromotedCutMs+lead.Milliseconds()
-}
-
 // untimely refuses a try that has no result, if another try of it may have had one, or if its id is far ahead.
 func (f *resultFinder) untimely(request []byte, retry bool) *api.Error {
 	if len(request) == 0 {
@@ -70,8 +61,6 @@ func (f *resultFinder) untimely(request []byte, retry bool) *api.Error {
 	switch {
 	case f.mayHaveExpired(request):
 		problem = "is too old to tell whether another try has taken effect: read the record to find out"
-	case retry && f.predatesPromotion(request):
-		problem = fmt.Sprintf("is from about when table %q was promoted, so the other cluster may have taken an earlier try: read the record to find out", f.table.Name)
 	case f.mayBeInherited(request, retry, now):
 		problem = fmt.Sprintf("is too old for table %q, which may have been promoted, or dropped and created again, since: to write to the new one, use a new id", f.table.Name)
 	case idtime.Ahead(millis, now, schema.MaxClockLead+f.term.ClockDispute(), expired, inherited):
@@ -79,7 +68,11 @@ func (f *resultFinder) untimely(request []byte, retry bool) *api.Error {
 	default:
 		return nil
 	}
-	return idtime.Refusal(millis, idtime.Usable(now, expired, inherited), problem)
+	return f.refuseTime(request, problem)
+}
+
+func (f *resultFinder) refuseTime(request []byte, problem string) *api.Error {
+	return idtime.Refusal(millisOf(request), idtime.Usable(f.term.ClusterTime(), f.state.Expired, f.table.TakenIds), problem)
 }
 
 // takenIDs returns all request ids that the shard has decided: the latest singly if they are far ahead, and the others by their times.

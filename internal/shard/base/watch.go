@@ -290,7 +290,7 @@ func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChanges
 	now, _ := l.term.SureTime() // A backup's next cut moves every shard on to this time.
 	reply.NowUs = max(now.UnixMicro(), l.state.Captured.TimeUs)
 	if req.GetChanges().Backup && l.mayUse(version.ErasInBackups) {
-		reply.Eras = uint32(l.eraCount()) + 1
+		reply.Eras, reply.LastStampMs = uint32(l.eraCount())+1, l.lastStampMs()
 	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)
 }

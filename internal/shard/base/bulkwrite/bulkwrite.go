@@ -86,7 +86,7 @@ func (b *bulkWrite) beginNext() {
 	part := &bulkPart{}
 	if part.op.Write = b.op.Writes[b.begun]; b.op.Retry {
 		part.op.Write = part.op.Write.CloneVT()
-		part.op.Write.Retry = true
+		part.op.Write.Retry, part.op.Write.TriedOnlyHere = true, true // No caller's own retry goes in bulk.
 	}
 	part.request.Account, part.request.CatalogVersion, part.request.Op = b.req.Account, b.req.CatalogVersion, &part.op
 	b.results[b.begun] = &part.result

@@ -115,7 +115,9 @@ func (r *Reader) readChangesBy(scan func(from, before []byte, visit func(key, va
 			r.goesOn(len(value))
 		}
 		if !r.reply.More && r.wants(hashOfRow(key)) {
-			r.gather(r.decode(key, value))
+			if c := r.decode(key, value); r.bare || len(c.Record)+len(c.Old) > 0 { // A feed leaves out a mere receipt.
+				r.gather(c)
+			}
 		}
 		return !r.reply.More
 	})
@@ -135,6 +137,8 @@ func (r *Reader) decode(key, row []byte) *api.Change {
 		c.Transaction = schema.RequestID(stored.Transaction).String()
 	}
 	switch {
+	case r.bare && len(stored.Digest) > 0:
+		c.Receipt = schema.Receipt(stored.Transaction, stored.Digest)
 	case r.bare:
 	case stored.Patched:
 		c.Old = patch.Patch(stored.Old).Apply(nil, c.Record)

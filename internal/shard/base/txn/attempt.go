@@ -253,6 +253,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
 		format := a.home.term.View().Format
 		step.StampedRetry = a.writes.GetRetry() && (step.Stamped && version.Has(format, version.StampedRetries) || version.Has(format, version.Standbys))
+		step.TriedOnlyHere = a.writes.GetTriedOnlyHere()
 		step.Digest, step.OnlyChecks, step.Invocation = a.digest, a.onlyChecks, a.invocation
 		step.OtherFingerprint, step.OtherDigest = a.otherFingerprint, a.otherDigest
 		step.Trail = trail.EntryFor(s.shard, a.entry)

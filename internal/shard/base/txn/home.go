@@ -181,6 +181,11 @@ func (t *transaction) succeed(outcomes []*wire.TxnOutcome) {
 	for _, o := range outcomes {
 		results[o.Item] = o.Result
 	}
+	for i, w := range t.writes.Writes { // A promoted standby has no result for a check of the other cluster.
+		if results[i] == nil && w.Op == api.WriteRequest_CHECK {
+			results[i] = &api.WriteReply{}
+		}
+	}
 	if slices.Contains(results, nil) {
 		t.again(nil)
 		return

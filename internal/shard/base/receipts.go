@@ -1,0 +1,80 @@
+package base
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A promoted table has another cluster's records, and must not make that cluster's writes a second time.
+//
+// Most retries say that they are retries, and their ids have the time of the first try. Those are refused if that is early enough.
+// A stamped transaction cannot be told in that way, since a new call may repeat a ClientRequestToken of DynamoDB. So each of
+// its changes is captured with a receipt, which the standby's follower has the record's shard keep as a result. Only the
+// transactions from before the table was restored have none. Until their tokens are too old, all stamped ones are refused.
+// journal/features/standby.md has the alternatives.
+
+// addReceipt takes a part that has been worked out. One that finds no record is captured as a delete of that, which holds
+// for any restore. A check needs no receipt, since its result is empty.
+func (b *branch) addReceipt(w *write) {
+	c := w.commit
+	if !b.step.Stamped || !b.capturing() || w.Op == api.WriteRequest_CHECK || !b.mayUse(version.Standbys) {
+		return
+	}
+	if c.Capture == nil {
+		w.slot.parts.AddCapture()
+	}
+	c.Capture.Change.Digest = b.step.Digest
+}
+
+// keepReceipt makes the commit of a follower's check store the other cluster's result in place of its own. A retry
+// of the check stores that again. One whose token is too old by now is left out, or it would swallow a new call.
+func (l *leader) keepReceipt(w *write) {
+	id, digest := schema.SplitReceipt(w.Receipt)
+	if l.term.AgreedTime().Sub(time.UnixMilli(id.Millis())) > schema.StampRetention(l.options.Retention) {
+		return
+	}
+	c := w.commit
+	c.Request = w.slot.arena.keep(appendRequest(w.slot.arena, l.table, &api.WriteRequest{RequestId: id.Bytes(), Stamped: true}, w.key))
+	c.Fingerprint, c.Digest, c.PackResult = 0, digest, false
+}
+
+// lastStampMs returns the latest stamp of any write that the records show and that may yet be repeated, or 0.
+func (m *machine) lastStampMs() int64 {
+	last := m.table.Origin.GetLastStampMs()
+	for _, epoch := range m.state.Epochs {
+		last = max(last, idtime.Spans(epoch.Spans).LastStamp())
+	}
+	return last
+}
+
+// takenElsewhere refuses a single write without a result, if the cluster that the table has followed may have made it.
+func (f *resultFinder) takenElsewhere(request []byte, triedElsewhere bool) *api.Error {
+	lead := schema.MaxClockLead
+	if len(request) > 0 && stamped(request) {
+		lead += schema.StampSpread(f.options.Retention)
+	}
+	if !triedElsewhere || len(request) == 0 || f.table.PromotedCutMs == 0 || millisOf(request) > f.table.PromotedCutMs+lead.Milliseconds() {
+		return nil
+	}
+	const text = "is from about when table %q was promoted, so the other cluster may have taken an earlier try: read the record to find out"
+	return f.refuseTime(request, fmt.Sprintf(text, f.table.Name))
+}
+
+// partTakenElsewhere is takenElsewhere for a part of a transaction.
+func (f *resultFinder) partTakenElsewhere(request []byte, step *wire.TxnStep) *api.Error {
+	if !step.Stamped {
+		return f.takenElsewhere(request, step.StampedRetry && !step.TriedOnlyHere)
+	}
+	until := schema.ReceiptsWholeFrom(f.table, f.options.Retention)
+	if f.table.PromotedCutMs == 0 || !time.UnixMilli(millisOf(request)).Before(until) {
+		return nil
+	}
+	const text = "may be that of a transaction which the other cluster made before table %q was restored here; none with a token is taken until %s"
+	return f.refuseTime(request, fmt.Sprintf(text, f.table.Name, until.UTC().Format(time.RFC3339))).Because(api.Error_STANDBY)
+}

@@ -1091,8 +1091,8 @@ type Scan struct {
 	Unindexable []*api.Unindexable `protobuf:"bytes,6,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
 	// Until it is done: the last receipt of each destination, in the order of the build's ranges.
 	Receipts []uint64 `protobuf:"varint,7,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
-	// Rows may have moved before `start`, so the build cannot answer for the cursors of earlier builds.
-	MovedBefore   bool `protobuf:"varint,9,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
+	// The shard recorded moves before `start`, and no row had made one. Otherwise the build shares no cursor with another.
+	Unmoved       bool `protobuf:"varint,9,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,9 +1183,9 @@ func (x *Scan) GetReceipts() []uint64 {
 	return nil
 }
 
-func (x *Scan) GetMovedBefore() bool {
+func (x *Scan) GetUnmoved() bool {
 	if x != nil {
-		return x.MovedBefore
+		return x.Unmoved
 	}
 	return false
 }
@@ -3075,7 +3075,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
 	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +
 	"\vChangeBatch\x127\n" +
-	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\x9d\x02\n" +
+	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\x94\x02\n" +
 	"\x04Scan\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x1d\n" +
 	"\x05start\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x16\n" +
@@ -3084,8 +3084,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
 	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x12\x1a\n" +
-	"\breceipts\x18\a \x03(\x04R\breceipts\x12!\n" +
-	"\fmoved_before\x18\t \x01(\bR\vmovedBefore\"\xa7\x01\n" +
+	"\breceipts\x18\a \x03(\x04R\breceipts\x12\x18\n" +
+	"\aunmoved\x18\t \x01(\bR\aunmoved\"\xa7\x01\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
 	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12-\n" +

@@ -383,7 +383,7 @@ func (m *Scan) CloneVT() *Scan {
 	r.Start = m.Start
 	r.Rows = m.Rows
 	r.Done = m.Done
-	r.MovedBefore = m.MovedBefore
+	r.Unmoved = m.Unmoved
 	if rhs := m.Origin; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1621,7 +1621,7 @@ func (this *Scan) EqualVT(that *Scan) bool {
 	if string(this.Origin) != string(that.Origin) {
 		return false
 	}
-	if this.MovedBefore != that.MovedBefore {
+	if this.Unmoved != that.Unmoved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3693,9 +3693,9 @@ func (m *Scan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MovedBefore {
+	if m.Unmoved {
 		i--
-		if m.MovedBefore {
+		if m.Unmoved {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6067,7 +6067,7 @@ func (m *Scan) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MovedBefore {
+	if m.Unmoved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9579,7 +9579,7 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MovedBefore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmoved", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9596,7 +9596,7 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.MovedBefore = bool(v != 0)
+			m.Unmoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

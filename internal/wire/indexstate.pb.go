@@ -296,7 +296,7 @@ type IndexState struct {
 	Shared []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
 	// nil until a row has moved.
 	Moves *MoveLog `protobuf:"bytes,21,opt,name=moves,proto3" json:"moves,omitempty"`
-	// Rows may have moved before this build began.
+	// Rows may have moved before this build began, or some source has not recorded its moves ever since.
 	MovedBefore bool `protobuf:"varint,22,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
 	// Moves are recorded, and walks are exact. It is set for good by the first leader that hears of data format 6.
 	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`

@@ -33,7 +33,8 @@ At first each leader went by its own copy of the catalog, and marked the moves t
 a move that an index leader had taken in before it heard, a local move that had been proposed before, a successor that had yet to hear, such a bucket of a spread value, and such a source followed by a rebuild.
 
 Now a shard logs once that it records moves, and `Apply` finds them by itself. No exact page comes before that entry, and every later leader goes by it. That deleted three fields and the code that patched commands on their way.
-A source keeps in memory which orders have had moves at format 5, and logs those with the entry. So one case is left: a source that hears late moves a row, the replica that then leads it has just restarted,
-and the index is rebuilt, all within one walk. To close that, every upgraded table's walks would have to end at each rebuild. It is a known issue, and an expected failure shows it. A walk whose first page came from a shard that had yet to hear is one of format 5.
+A source at first kept in memory which orders had had moves at format 5, and logged those with the entry. That missed a row if a source that heard late moved it, its next leader had just restarted,
+and the index was rebuilt, all within one walk. We took it that closing this would end an upgraded table's walks at every rebuild, but the first is enough. A build that is older than any
+source's record gets a seed of its own, so its cursors pass to no other build. Every later build begins after all sources record their moves. That deleted the memory and its second command. A walk whose first page came from a shard that had yet to hear is one of format 5.
 
 A put from format 5 does not say whether its record has entered the value, and a spread total counted 218 of 200 orders. Puts now say that either way, and one that says neither has the total tried again.

@@ -23,7 +23,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
-| An exact walk across the rise to format 6 | `TestAMoveThatARestartedSourceMadeAtFormat5EndsAWalkAtARebuild` | |
 | An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
 
 ## Security

@@ -42,7 +42,7 @@ func (d *definer) followCatalog() {
 	table.Definitions = nil // Only backups need these.
 	command := &wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}
 	if l.mayUse(version.ExactWalks) {
-		command.RecordsMoves, command.MovedOrders = true, l.droppedOrders(table)|l.unrecordedOrders
+		command.RecordsMoves, command.MovedOrders = true, l.droppedOrders(table)
 	}
 	l.propose(command, func(any) {
 		d.proposed, l.definedAt = false, l.state.Lsn

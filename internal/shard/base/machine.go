@@ -91,9 +91,6 @@ type machine struct {
 	lastMutation [mutationHints]api.LSN
 	openedAt     api.LSN
 
-	// unrecordedOrders has those in which rows have moved before the state recorded that. Not replicated.
-	unrecordedOrders uint64
-
 	// tail is nil unless somebody follows the change feed here.
 	tail *captured.Tail
 	// followed is nil unless an export reads the shard here.
@@ -345,7 +342,7 @@ func (m *machine) adopt(table *api.Table) {
 			continue
 		}
 		b := &build{Index: x, schema: m.prepared.Indexes[i], scan: &wire.Scan{Build: x.Build, Start: m.state.Lsn}}
-		b.scan.MovedBefore = m.state.MovedOrders&b.schema.OrderBit() != 0
+		b.scan.Unmoved = m.state.RecordsMoves && m.state.MovedOrders&b.schema.OrderBit() == 0
 		if at := slices.IndexFunc(old, func(s *wire.Scan) bool { return s.Build == x.Build }); at >= 0 {
 			b.scan = old[at]
 		}

@@ -43,12 +43,10 @@ func (m *machine) recordMoves(c *wire.Commit) {
 }
 
 // noteMoveIn must leave the state of data format 5 as it is. But an index shard may have heard of format 6 before this one,
-// and have begun an exact walk. So the order is kept in memory for the command that begins the record.
+// and have begun an exact walk. Its build is older than this shard's record, and so hands no cursor on to the next.
 func (m *machine) noteMoveIn(x *schema.Index) {
 	if m.state.RecordsMoves {
 		m.state.MovedOrders |= x.OrderBit()
-	} else {
-		m.unrecordedOrders |= x.OrderBit()
 	}
 }
 
@@ -57,17 +55,12 @@ const beginMovesPause = 5 * time.Millisecond
 
 // beginRecordingMoves has a shard of data format 5 record the moves of all commits after a command. That it is logged
 // covers the writes that were worked out before, and a later leader that has yet to hear of format 6.
-// A second command adds the orders of the commits that were on their way before the first.
 func (l *leader) beginRecordingMoves() {
-	lacks := !l.state.RecordsMoves || l.unrecordedOrders&^l.state.MovedOrders != 0
-	if !lacks || l.table == nil || l.beginningMoves || !l.mayUse(version.ExactWalks) {
+	if l.state.RecordsMoves || l.table == nil || l.beginningMoves || !l.mayUse(version.ExactWalks) {
 		return
 	}
 	l.beginningMoves = true
-	l.propose(&wire.BaseCommand{RecordsMoves: true, MovedOrders: l.unrecordedOrders}, func(any) {
-		l.beginningMoves = false
-		l.beginRecordingMoves()
-	})
+	l.propose(&wire.BaseCommand{RecordsMoves: true}, func(any) { l.beginningMoves = false })
 }
 
 // noteMoveAt follows a move that an index shard is to record.

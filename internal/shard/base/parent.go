@@ -134,9 +134,7 @@ func (p *parent) answerPull(req *shard.Request) {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
 				to.Final.CapturedApart = l.mayUse(version.DividedCommits)
-				if to.Final.RecordsMoves = l.state.RecordsMoves || l.mayUse(version.ExactWalks); to.Final.RecordsMoves {
-					to.Final.MovedOrders = l.state.MovedOrders | l.unrecordedOrders
-				}
+				to.Final.RecordsMoves, to.Final.MovedOrders = l.state.RecordsMoves, l.state.MovedOrders
 				to.Final.TrailUntilMs = max(l.state.TrailLeftBehindMs, trail.Rows(trailPrefix).LastMs(l.space))
 			}
 			if req.Reserve(l.term.Rand(), min(pullCopies*e.pulled.SizeVT(), maxCharge)) {

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -378,7 +377,7 @@ func TestAMoveAtASourceThatHeardLateOfFormat6EndsAWalkAtARebuild(t *testing.T) {
 	orders.rebuild().finish().query(rest).gets(api.Error_CURSOR_EXPIRED)
 }
 
-// This is the test above, but the source restarts. Only its memory had the move.
+// This is the test above, but the source restarts.
 func TestAMoveThatARestartedSourceMadeAtFormat5EndsAWalkAtARebuild(t *testing.T) {
 	s := beginAtFormat5(t)
 	orders := s.ready(openOrders())
@@ -389,9 +388,14 @@ func TestAMoveThatARestartedSourceMadeAtFormat5EndsAWalkAtARebuild(t *testing.T)
 	s.Run(2 * time.Second) // Its state is saved, so the move is not applied again.
 	s.home("cat").View = nil
 	s.home("cat").FailOver()
-	var missed error
-	if page := orders.rebuild().finish().query(rest); page.code() != api.Error_CURSOR_EXPIRED {
-		missed = fmt.Errorf("the walk goes on with %v", page.succeeds().ids())
-	}
-	xfail.Known(t, "a walk across the rise to data format 6, a restart and a rebuild misses a move", missed)
+	orders.rebuild().finish().query(rest).gets(api.Error_CURSOR_EXPIRED)
+}
+
+func TestOnlyTheFirstRebuildAfterTheRiseToFormat6EndsAWalk(t *testing.T) {
+	s := beginAtFormat5(t)
+	orders := s.ready(openOrders())
+	s.SetFormat(version.Format6)
+	orders = orders.rebuild().finish()
+	rest := orders.beginWalk()
+	orders.rebuild().finish().query(rest).succeeds()
 }

@@ -225,7 +225,7 @@ func (f *Backfiller) deliver(c *chunk, d *delivery, done func()) {
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
 		last := f.shard.LastChunk()
-		last.MovedBefore = progress.MovedBefore
+		last.Unmoved = progress.Unmoved
 		f.sendParts(d, func(api.ShardID) chunkPart { return chunkPart{Chunk: last.CloneVT()} }, done, func() {
 			failpoint.Hit("scan-done")
 			logProgress()

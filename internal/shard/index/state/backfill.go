@@ -56,7 +56,7 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	}
 	if chunk.Done {
 		m.saved.ScanEnds[source] = chunk.Lsn + 1
-		m.saved.MovedBefore = m.saved.MovedBefore || chunk.MovedBefore
+		m.saved.MovedBefore = m.saved.MovedBefore || m.saved.RecordsMoves && !chunk.Unmoved
 		m.saved.ReleasedUs = max(m.saved.ReleasedUs, chunk.TimeUs)
 		for _, a := range chunk.Ancestors {
 			m.noteAncestor(a)

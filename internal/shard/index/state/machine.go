@@ -79,7 +79,10 @@ func (m *Machine) Save() []byte {
 func (m *Machine) Apply(command []byte) any {
 	c := m.decoder.Decode(command)
 	source, isSource := m.SourceOfCommand(c)
-	m.saved.RecordsMoves = m.saved.RecordsMoves || c.RecordsMoves
+	if c.RecordsMoves && !m.saved.RecordsMoves {
+		// The sources of a build from data format 5 may go on moving rows without a record, until they hear of format 6.
+		m.saved.RecordsMoves, m.saved.MovedBefore = true, m.Index != nil
+	}
 	switch {
 	case !isSource: // A cutover has overtaken a claim, or a chunk that was late anyway.
 		return Stale

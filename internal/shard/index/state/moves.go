@@ -19,7 +19,7 @@ func (s *State) Moves() moves.Log {
 // RecordsMoves is false until the shard has logged that the cluster is at data format 6. No exact page may come before that.
 func (s *State) RecordsMoves() bool { return s.saved.RecordsMoves }
 
-// MoveSeed is 0 unless rows may have moved before this build began.
+// MoveSeed is 0 if the build may share cursors with others: every source had a record of moves when it began, with none in it.
 func (s *State) MoveSeed() uint64 {
 	if !s.saved.MovedBefore {
 		return 0

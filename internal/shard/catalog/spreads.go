@@ -21,6 +21,8 @@ const (
 	// minFrozenEntries is the size below which a value is not worth the wider
 	// queries, whatever its share.
 	minFrozenEntries = 100_000
+	// So many small entries take about 8 GiB, which is the usual size at which shards are added.
+	maxBucketEntries = 128 << 20
 	// A build's frozen spreads are kept like its definition. They may have between so many bytes, as the cluster has room.
 	minFrozenBytes, maxFrozenBytes = 256, 8 << 10
 	// maxDeclared bounds the declared spreads that are recorded, since every copy of the catalog has them.
@@ -66,17 +68,27 @@ func (s *sample) add(reply *wire.SampleReply) {
 	}
 }
 
-// spreads picks the values that would fill two index shards or more, and makes
-// each wide enough that a bucket is half of a shard's fair share.
+// spreads picks the values that a build spreads from its start. Each page of such a value then waits for the slowest of its buckets.
+//
+// An index of a few states would use only a few shards. So if the values that would fill two shards or more hold most of the entries,
+// each is made wide enough that a bucket is half of a shard's fair share. Otherwise they are the head of a long tail, such as the
+// largest merchants, whose pages are also the most read. They are spread only as far as their size demands.
+// See journal/speed/where-the-time-goes.md.
 func (s *sample) spreads(baseShards int, indexShards uint32) []*api.Spread {
-	var large []*api.Spread
-	for value, entries := range s.byValue {
-		shardsFilled := entries / s.entries * float64(indexShards)
-		if shardsFilled >= 2 && entries*float64(baseShards)/float64(s.answered) >= minFrozenEntries {
-			large = append(large, &api.Spread{Value: []byte(value), Width: uint32(math.Ceil(2 * shardsFilled))})
+	var forBalance, forSize []*api.Spread
+	var largeShare float64
+	for value, sampled := range s.byValue {
+		share, entries := sampled/s.entries, sampled*float64(baseShards)/float64(s.answered)
+		if shardsFilled := share * float64(indexShards); shardsFilled >= 2 && entries >= minFrozenEntries {
+			largeShare += share
+			forBalance = append(forBalance, &api.Spread{Value: []byte(value), Width: uint32(math.Ceil(2 * shardsFilled))})
+			forSize = append(forSize, &api.Spread{Value: []byte(value), Width: uint32(math.Ceil(min(entries/maxBucketEntries, 2*shardsFilled)))})
 		}
 	}
-	return widest(indexShards, large)
+	if largeShare >= 0.5 {
+		return widest(indexShards, forBalance)
+	}
+	return widest(indexShards, forSize)
 }
 
 // spreads returns each spread value of a build at its widest.

@@ -248,6 +248,7 @@ func (m *Node) CloneVT() *Node {
 	r.GivenUp = m.GivenUp
 	r.KnowsDrained = m.KnowsDrained
 	r.Retired = m.Retired
+	r.SilentMs = m.SilentMs
 	r.State = m.State
 	r.Version = m.Version
 	if rhs := m.FormerIncarnations; rhs != nil {
@@ -1504,6 +1505,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		}
 	}
 	if this.Retired != that.Retired {
+		return false
+	}
+	if this.SilentMs != that.SilentMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3456,6 +3460,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Retired {
 		i--
@@ -6288,6 +6299,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.Retired {
 		n += 3
 	}
+	if m.SilentMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9096,6 +9110,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMs", wireType)
+			}
+			m.SilentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -117,6 +117,8 @@ const (
 	QuietBuckets Feature = Format6
 	// RetiringLongGoneNodes drains an empty node for good after an hour away.
 	RetiringLongGoneNodes Feature = Format6
+	// SilenceAcrossTerms logs how long a node has been silent, so that a new leader of the catalog goes on counting.
+	SilenceAcrossTerms Feature = Format6
 	// Standbys lets a cluster follow a backup, and puts the API keys into backups.
 	Standbys Feature = Format6
 	// StoredStamps stores how far each peer was heard to have got.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -193,8 +194,8 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 func (l *leader) tendNodes(e *edit) {
 	l.noteDrained(e)
 	for _, n := range l.ahead.Nodes() {
-		switch {
-		case n.State == api.Node_ACTIVE && l.roll.silence(n.Id) >= l.awayAfter():
+		switch absence := l.noteAbsence(e, n); {
+		case n.State == api.Node_ACTIVE && absence >= l.awayAfter():
 			e.node(n.Id).State = api.Node_AWAY
 			l.term.Log().Warn("node is away; rebuilding its replicas elsewhere", "name", n.Name)
 		case n.State == api.Node_AWAY && l.roll.heard.up(n.Id):
@@ -216,6 +217,26 @@ func (l *leader) tendNodes(e *edit) {
 			e.nodes[n.Id] = nil
 		}
 	}
+}
+
+// noteAbsence returns for how long a node has been silent, in this term and those before. On noisy machines the catalog may change
+// leaders every minute, and a dead node's replicas must still be rebuilt. So the silence is logged whenever this term's has doubled.
+func (l *leader) noteAbsence(e *edit, n *api.Node) time.Duration {
+	const firstNoteDivisor = 30
+	c, silence := l.roll.contact(n.Id), l.roll.silence(n.Id)
+	if l.roll.heard.up(n.Id) || !l.roll.called() {
+		if l.roll.heard.up(n.Id) && n.SilentMs > 0 {
+			e.node(n.Id).SilentMs = 0
+		}
+		c.notedSilence = 0
+		return silence
+	}
+	absence := time.Duration(n.SilentMs)*time.Millisecond + silence - c.notedSilence
+	due := silence >= max(2*c.notedSilence, l.awayAfter()/firstNoteDivisor, downAfter)
+	if due && n.State == api.Node_ACTIVE && version.Has(l.ahead.Format, version.SilenceAcrossTerms) {
+		e.node(n.Id).SilentMs, c.notedSilence = uint64(absence.Milliseconds()), silence
+	}
+	return absence
 }
 
 // hasReturned reports whether a replaced store is running, and the one that replaced it is not.

@@ -63,10 +63,11 @@ func TestAwayNodeIsRebuiltAndRefilled(t *testing.T) {
 	w.nodes[1].stop()
 	w.run(awayAfter - time.Second)
 	w.hasProblem("Down: node n2.")
-	w.failOver()
-	if took := w.until("away", func() bool { return w.view().Node(2).State == api.Node_AWAY }); took < awayAfter {
-		t.Errorf("a new leader waited only %v", took)
+	if w.view().Node(2).State != api.Node_ACTIVE {
+		t.Error("the node was taken to be away too soon")
 	}
+	w.failOver()
+	w.until("away", func() bool { return w.view().Node(2).State == api.Node_AWAY })
 	w.rest()
 	w.holds(2, 0, 0)
 	w.nodes[1].restart()
@@ -74,6 +75,25 @@ func TestAwayNodeIsRebuiltAndRefilled(t *testing.T) {
 	w.holds(2, 9, 10)
 	if problems := w.status().Problems; len(problems) > 0 {
 		t.Errorf("problems: %q", problems)
+	}
+}
+
+func TestADeadNodeIsAwayThoughTheCatalogKeepsChangingLeaders(t *testing.T) {
+	const term = awayAfter / 4
+	w := worldWithOrders(t, 4)
+	// The second absence counts from its own start.
+	for range 2 {
+		w.nodes[1].stop()
+		var waited time.Duration
+		for ; w.view().Node(2).State != api.Node_AWAY && waited <= 2*awayAfter; waited += term {
+			w.failOver()
+			w.run(term)
+		}
+		if waited < awayAfter || waited > 2*awayAfter {
+			t.Fatalf("after %v the node is %v", waited, w.view().Node(2).State)
+		}
+		w.nodes[1].restart()
+		w.rest()
 	}
 }
 

@@ -2671,7 +2671,12 @@ type NativeRequest struct {
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// From a gateway: the account that the request is charged to.
-	Account   uint64               `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
+	Account uint64 `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
+	// With a query, from data format 6: a replica that the client is asking for an attestation, and began to ask after its call began.
+	// The leader may then answer without a round, under a proviso.
+	Attester ReplicaID `protobuf:"varint,10,opt,name=attester,proto3" json:"attester,omitempty"`
+	// Instead of an operation: asks for that attestation. The reply has none if the node gives none.
+	Attest    *AttestRequest       `protobuf:"bytes,11,opt,name=attest,proto3" json:"attest,omitempty"`
 	Changes   *ShardChangesRequest `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
 	Load      *LoadRequest         `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
 	BulkWrite *BulkWriteRequest    `protobuf:"bytes,255,opt,name=bulk_write,json=bulkWrite,proto3" json:"bulk_write,omitempty"`
@@ -2789,6 +2794,20 @@ func (x *NativeRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *NativeRequest) GetAttester() ReplicaID {
+	if x != nil {
+		return x.Attester
+	}
+	return 0
+}
+
+func (x *NativeRequest) GetAttest() *AttestRequest {
+	if x != nil {
+		return x.Attest
+	}
+	return nil
+}
+
 func (x *NativeRequest) GetChanges() *ShardChangesRequest {
 	if x != nil {
 		return x.Changes
@@ -2824,6 +2843,200 @@ func (x *NativeRequest) GetTransactGet() *TransactGetRequest {
 	return nil
 }
 
+// AttestRequest asks a node about one of its replicas, on behalf of a query that has gone to that replica's leader.
+type AttestRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica ReplicaID              `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The node that has the query.
+	Leader        NodeID `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestRequest) Reset() {
+	*x = AttestRequest{}
+	mi := &file_api_data_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestRequest) ProtoMessage() {}
+
+func (x *AttestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
+func (*AttestRequest) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AttestRequest) GetReplica() ReplicaID {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *AttestRequest) GetLeader() NodeID {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+// Attestation is how things stand at a replica.
+type Attestation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Replica    ReplicaID              `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Term       Term                   `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	VectorHash uint64                 `protobuf:"fixed64,3,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
+	// Its node's monotonic clock in nanoseconds, and the run with which that began.
+	Run           uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
+	Clock         int64  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_api_data_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Attestation) GetReplica() ReplicaID {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Attestation) GetTerm() Term {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Attestation) GetVectorHash() uint64 {
+	if x != nil {
+		return x.VectorHash
+	}
+	return 0
+}
+
+func (x *Attestation) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Attestation) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+// Proviso is the condition under which an answer holds. It must be thrown away unless an attestation that was asked for during the
+// call, with the node that has answered as its leader, has this vector hash and no later term, and fits one of the followers.
+type Proviso struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          Term                   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	VectorHash    uint64                 `protobuf:"fixed64,2,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
+	Followers     []*Proviso_Follower    `protobuf:"bytes,3,rep,name=followers,proto3" json:"followers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proviso) Reset() {
+	*x = Proviso{}
+	mi := &file_api_data_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proviso) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proviso) ProtoMessage() {}
+
+func (x *Proviso) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proviso.ProtoReflect.Descriptor instead.
+func (*Proviso) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Proviso) GetTerm() Term {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Proviso) GetVectorHash() uint64 {
+	if x != nil {
+		return x.VectorHash
+	}
+	return 0
+}
+
+func (x *Proviso) GetFollowers() []*Proviso_Follower {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
+}
+
 type NativeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2833,7 +3046,10 @@ type NativeReply struct {
 	Scan  *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	// If a follower has answered: the node that it takes for the leader, if any.
-	Leader      NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader NodeID `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Only for a request that has named an attester. It covers an error too.
+	Proviso     *Proviso           `protobuf:"bytes,8,opt,name=proviso,proto3" json:"proviso,omitempty"`
+	Attestation *Attestation       `protobuf:"bytes,9,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	Changes     *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
 	BulkWrite   *BatchWriteReply   `protobuf:"bytes,255,opt,name=bulk_write,json=bulkWrite,proto3" json:"bulk_write,omitempty"`
 	Transact    *TransactReply     `protobuf:"bytes,195,opt,name=transact,proto3" json:"transact,omitempty"`
@@ -2847,7 +3063,7 @@ type NativeReply struct {
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[28]
+	mi := &file_api_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3075,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[28]
+	mi := &file_api_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3088,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{28}
+	return file_api_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -2924,6 +3140,20 @@ func (x *NativeReply) GetLeader() NodeID {
 	return 0
 }
 
+func (x *NativeReply) GetProviso() *Proviso {
+	if x != nil {
+		return x.Proviso
+	}
+	return nil
+}
+
+func (x *NativeReply) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 func (x *NativeReply) GetChanges() *ShardChangesReply {
 	if x != nil {
 		return x.Changes
@@ -2955,6 +3185,75 @@ func (x *NativeReply) GetTransactGet() *TransactGetReply {
 func (x *NativeReply) GetLanes() uint32 {
 	if x != nil {
 		return x.Lanes
+	}
+	return 0
+}
+
+type Proviso_Follower struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica ReplicaID              `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Run     uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Its clock must be within these.
+	Earliest      int64 `protobuf:"varint,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Latest        int64 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proviso_Follower) Reset() {
+	*x = Proviso_Follower{}
+	mi := &file_api_data_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proviso_Follower) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proviso_Follower) ProtoMessage() {}
+
+func (x *Proviso_Follower) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proviso_Follower.ProtoReflect.Descriptor instead.
+func (*Proviso_Follower) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{30, 0}
+}
+
+func (x *Proviso_Follower) GetReplica() ReplicaID {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Proviso_Follower) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Proviso_Follower) GetEarliest() int64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Proviso_Follower) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
 	}
 	return 0
 }
@@ -3228,7 +3527,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\bR\agateway\x12\"\n" +
-	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\xd9\x05\n" +
+	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\xba\x06\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
@@ -3242,13 +3541,37 @@ const file_api_data_proto_rawDesc = "" +
 	"\bnext_hop\x18\t \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
-	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12<\n" +
+	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12)\n" +
+	"\battester\x18\n" +
+	" \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\battester\x124\n" +
+	"\x06attest\x18\v \x01(\v2\x1c.ledgerline.v1.AttestRequestR\x06attest\x12<\n" +
 	"\achanges\x182 \x01(\v2\".ledgerline.v1.ShardChangesRequestR\achanges\x12.\n" +
 	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\x12?\n" +
 	"\n" +
 	"bulk_write\x18\xff\x01 \x01(\v2\x1f.ledgerline.v1.BulkWriteRequestR\tbulkWrite\x12;\n" +
 	"\btransact\x18\xc3\x01 \x01(\v2\x1e.ledgerline.v1.TransactRequestR\btransact\x12E\n" +
-	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestR\vtransactGet\"\xbb\x04\n" +
+	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestR\vtransactGet\"\\\n" +
+	"\rAttestRequest\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\"\n" +
+	"\x06leader\x18\x02 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\"\x9d\x01\n" +
+	"\vAttestation\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x1c\n" +
+	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1f\n" +
+	"\vvector_hash\x18\x03 \x01(\x06R\n" +
+	"vectorHash\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\"\x82\x02\n" +
+	"\aProviso\x12\x1c\n" +
+	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x1f\n" +
+	"\vvector_hash\x18\x02 \x01(\x06R\n" +
+	"vectorHash\x12=\n" +
+	"\tfollowers\x18\x03 \x03(\v2\x1f.ledgerline.v1.Proviso.FollowerR\tfollowers\x1ay\n" +
+	"\bFollower\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
+	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x03R\x06latest\"\xab\x05\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
@@ -3257,7 +3580,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyR\x04scan\x12/\n" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
 	"\x06leader\x18\a \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06leader\x12:\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x120\n" +
+	"\aproviso\x18\b \x01(\v2\x16.ledgerline.v1.ProvisoR\aproviso\x12<\n" +
+	"\vattestation\x18\t \x01(\v2\x1a.ledgerline.v1.AttestationR\vattestation\x12:\n" +
 	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges\x12>\n" +
 	"\n" +
 	"bulk_write\x18\xff\x01 \x01(\v2\x1e.ledgerline.v1.BatchWriteReplyR\tbulkWrite\x129\n" +
@@ -3290,7 +3615,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),             // 0: ledgerline.v1.Error.Code
 	(Error_Reason)(0),           // 1: ledgerline.v1.Error.Reason
@@ -3323,24 +3648,28 @@ var file_api_data_proto_goTypes = []any{
 	(*QueryReply)(nil),          // 28: ledgerline.v1.QueryReply
 	(*NativeHello)(nil),         // 29: ledgerline.v1.NativeHello
 	(*NativeRequest)(nil),       // 30: ledgerline.v1.NativeRequest
-	(*NativeReply)(nil),         // 31: ledgerline.v1.NativeReply
-	nil,                         // 32: ledgerline.v1.TransactReply.TokensEntry
-	(*Condition)(nil),           // 33: ledgerline.v1.Condition
-	(*Action)(nil),              // 34: ledgerline.v1.Action
-	(*Duplicate)(nil),           // 35: ledgerline.v1.Duplicate
-	(*ShardChangesRequest)(nil), // 36: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 37: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 38: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 39: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 40: ledgerline.v1.ChangesReply
+	(*AttestRequest)(nil),       // 31: ledgerline.v1.AttestRequest
+	(*Attestation)(nil),         // 32: ledgerline.v1.Attestation
+	(*Proviso)(nil),             // 33: ledgerline.v1.Proviso
+	(*NativeReply)(nil),         // 34: ledgerline.v1.NativeReply
+	nil,                         // 35: ledgerline.v1.TransactReply.TokensEntry
+	(*Proviso_Follower)(nil),    // 36: ledgerline.v1.Proviso.Follower
+	(*Condition)(nil),           // 37: ledgerline.v1.Condition
+	(*Action)(nil),              // 38: ledgerline.v1.Action
+	(*Duplicate)(nil),           // 39: ledgerline.v1.Duplicate
+	(*ShardChangesRequest)(nil), // 40: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 41: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 42: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 43: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 44: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
 	1,  // 1: ledgerline.v1.Error.reason:type_name -> ledgerline.v1.Error.Reason
 	3,  // 2: ledgerline.v1.Error.others:type_name -> ledgerline.v1.Error
 	2,  // 3: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
-	33, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
-	34, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
+	37, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
+	38, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
 	6,  // 6: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 7: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
 	7,  // 8: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
@@ -3352,63 +3681,67 @@ var file_api_data_proto_depIdxs = []int32{
 	3,  // 14: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
 	4,  // 15: ledgerline.v1.TransactRequest.writes:type_name -> ledgerline.v1.WriteRequest
 	5,  // 16: ledgerline.v1.TransactReply.results:type_name -> ledgerline.v1.WriteReply
-	32, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
+	35, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
 	6,  // 18: ledgerline.v1.TransactGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 19: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
-	33, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
+	37, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
 	24, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
 	20, // 22: ledgerline.v1.ScanRequest.follow:type_name -> ledgerline.v1.Follow
 	21, // 23: ledgerline.v1.Follow.from:type_name -> ledgerline.v1.FollowPosition
 	23, // 24: ledgerline.v1.Followed.changes:type_name -> ledgerline.v1.FollowedChange
 	21, // 25: ledgerline.v1.Followed.to:type_name -> ledgerline.v1.FollowPosition
-	35, // 26: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
+	39, // 26: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
 	22, // 27: ledgerline.v1.ScanReply.followed:type_name -> ledgerline.v1.Followed
 	27, // 28: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
 	27, // 29: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	33, // 30: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	37, // 30: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
 	4,  // 31: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
 	6,  // 32: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
 	19, // 33: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
 	26, // 34: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	36, // 35: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	37, // 36: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	13, // 37: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
-	15, // 38: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
-	17, // 39: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	3,  // 40: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 41: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 42: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	25, // 43: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	28, // 44: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	38, // 45: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	12, // 46: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	16, // 47: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
-	18, // 48: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	4,  // 49: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 50: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 51: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 52: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	15, // 53: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
-	17, // 54: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
-	19, // 55: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	26, // 56: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	39, // 57: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	39, // 58: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 59: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 60: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 61: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 62: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	16, // 63: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
-	18, // 64: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
-	25, // 65: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	28, // 66: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	40, // 67: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	40, // 68: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	59, // [59:69] is the sub-list for method output_type
-	49, // [49:59] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	31, // 35: ledgerline.v1.NativeRequest.attest:type_name -> ledgerline.v1.AttestRequest
+	40, // 36: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	41, // 37: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	13, // 38: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	15, // 39: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	17, // 40: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	36, // 41: ledgerline.v1.Proviso.followers:type_name -> ledgerline.v1.Proviso.Follower
+	3,  // 42: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 43: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 44: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	25, // 45: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	28, // 46: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	33, // 47: ledgerline.v1.NativeReply.proviso:type_name -> ledgerline.v1.Proviso
+	32, // 48: ledgerline.v1.NativeReply.attestation:type_name -> ledgerline.v1.Attestation
+	42, // 49: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	12, // 50: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	16, // 51: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	18, // 52: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 53: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 54: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 55: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 56: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	15, // 57: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	17, // 58: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	19, // 59: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	26, // 60: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	43, // 61: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	43, // 62: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 63: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 64: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 65: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 66: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	16, // 67: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	18, // 68: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	25, // 69: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	28, // 70: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	44, // 71: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	44, // 72: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	63, // [63:73] is the sub-list for method output_type
+	53, // [53:63] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -3431,7 +3764,7 @@ func file_api_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -69,6 +69,8 @@ type hostOfATable struct {
 	view *topology.View
 }
 
+func (*hostOfATable) Attest(*api.AttestRequest) *api.Attestation { return nil }
+
 func (h *hostOfATable) View() *topology.View     { return h.view }
 func (h *hostOfATable) Missed(api.NodeID)        {}
 func (h *hostOfATable) Detoured(api.NodeID) bool { return false }

@@ -40,6 +40,8 @@ type heldHost struct {
 	leaderless bool
 }
 
+func (*heldHost) Attest(*api.AttestRequest) *api.Attestation { return nil }
+
 func (h *heldHost) Call(_ api.ShardID, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	if h.leaderless {
 		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "no leader")})

@@ -633,7 +633,8 @@ type Request struct {
 	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	TimeoutMs      uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// From a client: see NativeRequest.
-	NextHop api.NodeID `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
+	NextHop  api.NodeID    `protobuf:"varint,30,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
+	Attester api.ReplicaID `protobuf:"varint,32,opt,name=attester,proto3" json:"attester,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
 	// It may come with `invalidated`. From format 6 on.
@@ -730,6 +731,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 func (x *Request) GetNextHop() api.NodeID {
 	if x != nil {
 		return x.NextHop
+	}
+	return 0
+}
+
+func (x *Request) GetAttester() api.ReplicaID {
+	if x != nil {
+		return x.Attester
 	}
 	return 0
 }
@@ -1406,6 +1414,8 @@ type Reply struct {
 	Floor *EntryFloor `protobuf:"bytes,73,opt,name=floor,proto3" json:"floor,omitempty"`
 	// To a claim: it has yet to be logged, and is granted under its permit.
 	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
+	// To a client: see NativeReply.
+	Proviso *api.Proviso `protobuf:"bytes,32,opt,name=proviso,proto3" json:"proviso,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -1509,6 +1519,13 @@ func (x *Reply) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Reply) GetProviso() *api.Proviso {
+	if x != nil {
+		return x.Proviso
+	}
+	return nil
 }
 
 func (x *Reply) GetResult() isReply_Result {
@@ -1974,13 +1991,14 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xc3\x11\n" +
+	"\x06ANSWER\x10\x03\"\xee\x11\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
 	"\bnext_hop\x18\x1e \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x18\n" +
+	"\xca\xf3\x18\x06NodeIDR\anextHop\x12)\n" +
+	"\battester\x18  \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\battester\x12\x18\n" +
 	"\aaccount\x18( \x01(\x04R\aaccount\x121\n" +
 	"\x05floor\x18) \x01(\v2\x1b.ledgerline.wire.EntryFloorR\x05floor\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
@@ -2027,7 +2045,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x9b\r\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xcd\r\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -2037,7 +2055,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\vreleased_us\x18H \x01(\x03R\n" +
 	"releasedUs\x121\n" +
 	"\x05floor\x18I \x01(\v2\x1b.ledgerline.wire.EntryFloorR\x05floor\x12\x14\n" +
-	"\x05early\x18\v \x01(\bR\x05early\x121\n" +
+	"\x05early\x18\v \x01(\bR\x05early\x120\n" +
+	"\aproviso\x18  \x01(\v2\x16.ledgerline.v1.ProvisoR\aproviso\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +
@@ -2135,28 +2154,29 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*api.TrailRequest)(nil),         // 49: ledgerline.v1.TrailRequest
 	(*Position)(nil),                 // 50: ledgerline.wire.Position
 	(*api.Error)(nil),                // 51: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 52: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 53: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 54: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 55: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 56: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 57: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 58: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 59: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 60: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 61: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 62: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 63: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 64: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 65: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 66: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 67: ledgerline.v1.ShardChangesReply
-	(*api.BatchWriteReply)(nil),      // 68: ledgerline.v1.BatchWriteReply
-	(*api.TransactReply)(nil),        // 69: ledgerline.v1.TransactReply
-	(*api.TransactGetReply)(nil),     // 70: ledgerline.v1.TransactGetReply
-	(*TxnVote)(nil),                  // 71: ledgerline.wire.TxnVote
-	(*api.TrailReply)(nil),           // 72: ledgerline.v1.TrailReply
-	(*Permit)(nil),                   // 73: ledgerline.wire.Permit
+	(*api.Proviso)(nil),              // 52: ledgerline.v1.Proviso
+	(*api.WriteReply)(nil),           // 53: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 54: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 55: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 56: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 57: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 58: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 59: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 60: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 61: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 62: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 63: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 64: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 65: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 66: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 67: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 68: ledgerline.v1.ShardChangesReply
+	(*api.BatchWriteReply)(nil),      // 69: ledgerline.v1.BatchWriteReply
+	(*api.TransactReply)(nil),        // 70: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 71: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 72: ledgerline.wire.TxnVote
+	(*api.TrailReply)(nil),           // 73: ledgerline.v1.TrailReply
+	(*Permit)(nil),                   // 74: ledgerline.wire.Permit
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -2213,35 +2233,36 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	23, // 51: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
 	51, // 52: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
 	19, // 53: ledgerline.wire.Reply.floor:type_name -> ledgerline.wire.EntryFloor
-	52, // 54: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	53, // 55: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	54, // 56: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	55, // 57: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	56, // 58: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	27, // 59: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	57, // 60: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	58, // 61: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	59, // 62: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	60, // 63: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	61, // 64: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	62, // 65: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	63, // 66: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	64, // 67: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	65, // 68: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	66, // 69: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	67, // 70: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	68, // 71: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	69, // 72: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
-	70, // 73: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	71, // 74: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	72, // 75: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
-	39, // 76: ledgerline.wire.Reply.pending_values:type_name -> ledgerline.wire.PendingValues
-	73, // 77: ledgerline.wire.Reply.permit:type_name -> ledgerline.wire.Permit
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	52, // 54: ledgerline.wire.Reply.proviso:type_name -> ledgerline.v1.Proviso
+	53, // 55: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	54, // 56: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	55, // 57: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	56, // 58: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	57, // 59: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	27, // 60: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	58, // 61: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	59, // 62: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	60, // 63: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	61, // 64: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	62, // 65: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	63, // 66: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	64, // 67: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	65, // 68: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	66, // 69: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	67, // 70: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	68, // 71: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	69, // 72: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	70, // 73: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	71, // 74: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	72, // 75: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	73, // 76: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
+	39, // 77: ledgerline.wire.Reply.pending_values:type_name -> ledgerline.wire.PendingValues
+	74, // 78: ledgerline.wire.Reply.permit:type_name -> ledgerline.wire.Permit
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }

@@ -264,6 +264,7 @@ func (m *Request) CloneVT() *Request {
 	r.CatalogVersion = m.CatalogVersion
 	r.TimeoutMs = m.TimeoutMs
 	r.NextHop = m.NextHop
+	r.Attester = m.Attester
 	r.Account = m.Account
 	r.Floor = m.Floor.CloneVT()
 	if m.Op != nil {
@@ -739,6 +740,13 @@ func (m *Reply) CloneVT() *Reply {
 			r.Error = vtpb.CloneVT()
 		} else {
 			r.Error = proto.Clone(rhs).(*api.Error)
+		}
+	}
+	if rhs := m.Proviso; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Proviso }); ok {
+			r.Proviso = vtpb.CloneVT()
+		} else {
+			r.Proviso = proto.Clone(rhs).(*api.Proviso)
 		}
 	}
 	if m.Result != nil {
@@ -1593,6 +1601,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.NextHop != that.NextHop {
+		return false
+	}
+	if this.Attester != that.Attester {
 		return false
 	}
 	if this.Account != that.Account {
@@ -2635,6 +2646,13 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Early != that.Early {
+		return false
+	}
+	if equal, ok := interface{}(this.Proviso).(interface{ EqualVT(*api.Proviso) bool }); ok {
+		if !equal.EqualVT(that.Proviso) {
+			return false
+		}
+	} else if !proto.Equal(this.Proviso, that.Proviso) {
 		return false
 	}
 	if this.ReleasedUs != that.ReleasedUs {
@@ -3963,6 +3981,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Attester != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attester))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.NextHop != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextHop))
 		i--
@@ -5007,6 +5032,30 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Proviso != nil {
+		if vtmsg, ok := interface{}(m.Proviso).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Proviso)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Early {
 		i--
 		if m.Early {
@@ -5999,6 +6048,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.NextHop != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextHop))
 	}
+	if m.Attester != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Attester))
+	}
 	if m.Account != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Account))
 	}
@@ -6573,6 +6625,16 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Early {
 		n += 2
+	}
+	if m.Proviso != nil {
+		if size, ok := interface{}(m.Proviso).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Proviso)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
@@ -9106,6 +9168,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attester", wireType)
+			}
+			m.Attester = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Attester |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
@@ -10826,6 +10907,50 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Result = &Reply_Chunk{Chunk: v}
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proviso", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Proviso == nil {
+				m.Proviso = &api.Proviso{}
+			}
+			if unmarshal, ok := interface{}(m.Proviso).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Proviso); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 45:

@@ -23,7 +23,7 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 		req.Op, ops = &Request_Scan{Scan: native.Scan}, ops+1
 	}
 	if native.Query != nil {
-		req.Op, ops = &all.query, ops+1
+		req.Op, req.Attester, ops = &all.query, native.Attester, ops+1
 	}
 	if native.Changes != nil {
 		req.Op, ops = &Request_Changes{Changes: native.Changes}, ops+1
@@ -56,6 +56,6 @@ func (r *Reply) Native(id uint64) api.NativeReply {
 	return api.NativeReply{
 		Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(),
 		Query: r.GetQuery(), Changes: r.GetChanges(), Transact: r.GetTransact(), TransactGet: r.GetTransactGet(),
-		BulkWrite: r.GetBulkWrite(),
+		BulkWrite: r.GetBulkWrite(), Proviso: r.Proviso,
 	}
 }

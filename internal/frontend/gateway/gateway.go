@@ -26,6 +26,7 @@ type Host interface {
 	ClusterTime() time.Time
 	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
 	Call(shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply))
+	Attest(*api.AttestRequest) *api.Attestation
 	Missed(node api.NodeID)
 	Detoured(node api.NodeID) bool
 }
@@ -84,6 +85,8 @@ func (l local) View() *topology.View          { return l.Host.View() }
 func (l local) Missed(node api.NodeID)        { l.Host.Missed(node) }
 func (l local) Detoured(node api.NodeID) bool { return l.Host.Detoured(node) }
 func (l local) ClusterTime() time.Time        { return l.Host.ClusterTime() }
+
+func (l local) Attest(ask *api.AttestRequest) *api.Attestation { return l.Host.Attest(ask) }
 
 // Submit charges and counts a request as a client session would.
 func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply)) {

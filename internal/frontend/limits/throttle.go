@@ -35,6 +35,9 @@ const (
 	sharedTicks = 4
 )
 
+// AttestCost is the cost of a request for an attestation.
+const AttestCost = time.Microsecond
+
 // RefusalCost returns the cost of a request that achieves nothing.
 func RefusalCost(size int) time.Duration { return refusalCost + time.Duration(size)*byteCost }
 

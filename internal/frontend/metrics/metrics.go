@@ -114,6 +114,7 @@ func (s scrape) host(h host.Stats) {
 	s.counter("raft_commands", "Commands proposed; an entry holds many.", h.Commands)
 	s.counter("raft_read_index_rounds", "Rounds that confirmed a leader for reads.", h.Rounds)
 	s.counter("index_fetches", "Fetches that index shards have sent to base shards.", h.Fetches)
+	s.counter("index_provisos", "Queries that were answered without a round, since their clients asked a follower themselves.", h.Provisos)
 	s.counter("index_base_reads", "Reads at base shards that lookups needed, for rows that were marked or under no lease.", h.BaseReads)
 	s.counter("snapshots_sent", "Snapshots sent to replicas that are new or far behind.", h.SnapshotsSent)
 	s.counter("snapshots_installed", "Snapshots received.", h.SnapshotsInstalled)

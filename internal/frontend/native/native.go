@@ -32,6 +32,7 @@ const messagesPerPoll = 256
 type Host interface {
 	View() *topology.View
 	Submit(shard api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply))
+	Attest(*api.AttestRequest) *api.Attestation
 }
 
 // Config describes the session of a caller that has been let in.
@@ -85,6 +86,7 @@ type reader struct {
 // read runs on the connection's loop. A bug that a message meets here ends only its session.
 func (r *reader) read() (err error) {
 	defer contain.Panic(contain.As(&err))
+	defer r.sendAttestations()
 	for range messagesPerPoll {
 		if wait := r.takeWait(); wait > 0 {
 			return poller.Pause(wait)
@@ -105,6 +107,14 @@ func (r *reader) read() (err error) {
 		}
 	}
 	return poller.Pause(0)
+}
+
+// sendAttestations does not leave them for the end of the lane's turn, since a lookup waits for each.
+func (r *reader) sendAttestations() {
+	if r.attested {
+		r.attested = false
+		r.conn.Flush()
+	}
 }
 
 // screen refuses a large message by its size alone, or reserves room for it.

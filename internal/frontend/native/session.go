@@ -33,6 +33,8 @@ const (
 	// A slow session has at most slowRequests read in each slowPause. That is more than refusals are allowed.
 	// To pause and resume a session costs the node more than many requests do, so the pauses are few and long.
 	slowRequests, slowPause = 32, 16 * time.Millisecond
+	// A longer request for an attestation is taken for a ping. So many are charged at once.
+	attestBytes, attestBatch = 64, 64
 )
 
 var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()
@@ -63,6 +65,9 @@ type session struct {
 	// A slow session has had batchRead requests read since batchBegan. Both are its reader's.
 	batchRead  int
 	batchBegan time.Time
+	// These are its reader's too. attested says that the present read has answered a request for an attestation.
+	attestations int
+	attested     bool
 	// gone cancels its requests, and drops their replies.
 	gone atomic.Bool
 
@@ -213,9 +218,20 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 	case native.Cancel:
 		s.cancel(native.Id)
 		s.charge(limits.PingCost(size))
+	case native.Attest != nil && size <= attestBytes:
+		s.attest(native)
 	default:
 		_ = s.put(&api.NativeReply{Id: native.Id}, 0, 0)
 		s.charge(limits.PingCost(size))
+	}
+}
+
+// attest answers straight from the socket. Every lookup brings such a request, so they cost far less than pings, and are charged in batches.
+func (s *session) attest(native *api.NativeRequest) {
+	_ = s.put(&api.NativeReply{Id: native.Id, Attestation: s.Host.Attest(native.Attest)}, 0, 0)
+	s.attested = true
+	if s.attestations++; s.attestations%attestBatch == 0 {
+		s.charge(attestBatch * limits.AttestCost)
 	}
 }
 

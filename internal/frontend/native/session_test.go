@@ -23,6 +23,8 @@ type heldHost struct{ held []func(*wire.Reply) }
 
 func (*heldHost) View() *topology.View { return &topology.View{} }
 
+func (*heldHost) Attest(*api.AttestRequest) *api.Attestation { return nil }
+
 func (h *heldHost) Submit(_ api.ShardID, _ *wire.Request, _ func() bool, respond func(*wire.Reply)) {
 	h.held = append(h.held, respond)
 }

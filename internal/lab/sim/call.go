@@ -47,6 +47,7 @@ type try struct {
 	request   *wire.Request
 	call      history.Call
 	withdrawn bool
+	inquiry   *inquiry // or nil
 }
 
 // call takes a request to its shard's leader, and records nothing.
@@ -124,6 +125,7 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 		write.Retry = t.Retry
 		c.noteSent(write)
 	}
+	k.inquire(t)
 	latency, hasty := c.latency, c.timeout == 0
 	if hasty {
 		latency = c.clientLatency
@@ -143,7 +145,7 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 					if reply.GetQuery() != nil && t.Via == 0 {
 						p.checkPage(shard, t.request.GetQuery(), arrived)
 					}
-					c.after(latency(), func() { k.answer(t, reply) })
+					c.after(latency(), func() { k.receive(t, reply) })
 				})
 			})
 		})

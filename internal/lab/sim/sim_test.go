@@ -107,6 +107,9 @@ func TestSchedules(t *testing.T) {
 	if failed == 0 && played >= 10 && total.CallerChecked == 0 {
 		t.Error("no read was checked by its caller")
 	}
+	if failed == 0 && played >= 10 && total.Attested == 0 {
+		t.Error("no query was answered under a proviso")
+	}
 }
 
 func isOf(seed uint64, kinds string) bool {

@@ -11,7 +11,6 @@ package peerclock
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -148,6 +147,22 @@ func (c *Clocks) Choose(chosen func(api.NodeID) bool) {
 	}
 }
 
+// Expect returns a node's last reading, and about what its clock shows now. The node must have been heard.
+func (c *Clocks) Expect(node api.NodeID, now time.Duration) (last Reading, present time.Duration) {
+	p := c.peer(node)
+	return p.Reading, p.Time + now - p.askedAt
+}
+
+// Until returns the time from some Readings until a later reading of one peer. It is Unknown if they lack that peer's run.
+func (r *Readings) Until(later Reading) time.Duration {
+	for _, earlier := range r.all {
+		if earlier.Node == later.Node && earlier.Run == later.Run {
+			return later.Time - earlier.Time
+		}
+	}
+	return Unknown
+}
+
 // Elapsed returns the time from some Readings until a time on the leader's clock, by the fastest of the chosen peers.
 // It is Unknown if there is none, or if the Readings lack one's present run.
 func (c *Clocks) Elapsed(since *Readings, until time.Duration) time.Duration {
@@ -157,11 +172,11 @@ func (c *Clocks) Elapsed(since *Readings, until time.Duration) time.Duration {
 		if !p.chosen {
 			continue
 		}
-		at := slices.IndexFunc(since.all, func(r Reading) bool { return r.Node == p.Node && r.Run == p.Run })
-		if at < 0 {
+		passed := since.Until(p.Reading)
+		if passed == Unknown {
 			return Unknown
 		}
-		longest, timed = max(longest, p.Time-since.all[at].Time+until-p.askedAt), true
+		longest, timed = max(longest, passed+until-p.askedAt), true
 	}
 	if !timed {
 		return Unknown

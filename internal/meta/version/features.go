@@ -85,6 +85,8 @@ const (
 
 // The features of format 6.
 const (
+	// Attestations lets a client confirm an index's leader with a follower, while that leader answers its query.
+	Attestations Feature = Format6
 	// CountedEntrants has a change say whether its record enters a value, so that a total can be counted amid writes.
 	CountedEntrants Feature = Format6
 	// EarlyGrants lets an index shard grant a claim before it has logged that.

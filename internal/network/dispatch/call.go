@@ -42,6 +42,8 @@ type target struct {
 	anyReplica bool
 	// pick, unless 0, picks the replica that is asked first.
 	pick uint16
+	// attested says that its leader may answer under a proviso: see attest.go.
+	attested bool
 }
 
 // event tells a call of the end of one of its tries: a reply, or the loss of its connection.
@@ -54,6 +56,8 @@ type event struct {
 	lost  *api.Error
 	// With lost: the node may have received the try.
 	received bool
+	// unproven stands in for a reply whose proviso was not borne out.
+	unproven bool
 }
 
 // inbox is where a call hears of its tries. Nobody waits at one: it has room for the
@@ -95,6 +99,9 @@ type call struct {
 	err        *api.Error
 	done       bool
 	localTries uint64
+	// inquiry is nil unless the first try has one. It never changes once that is sent.
+	inquiry *inquiry
+	sent    bool
 	// abandoned says that a try was withdrawn. Its event may be on its way, so the call is not used again.
 	abandoned bool
 	// cancelled says that the caller has hung up.
@@ -281,6 +288,8 @@ func (k *call) take(e event) (done bool) {
 	at := slices.IndexFunc(tries, func(t router.Try) bool { return t.Hop() == e.node && t.ID == e.id })
 	switch {
 	case at < 0:
+	case e.unproven:
+		k.stripe.router.Repeat(&k.routed, tries[at], now)
 	case e.lost != nil:
 		k.stripe.router.Lost(&k.routed, tries[at], e.lost, e.received, now)
 	default:
@@ -348,7 +357,8 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 		k.request.NextHop = t.Node
 	}
 	k.request.SetRetry(t.Retry)
-	if k.owner.isLocal(t.Hop()) {
+	first := !k.sent
+	if k.sent, k.request.Attester = true, 0; k.owner.isLocal(t.Hop()) {
 		return k.submit(t.Hop()), nil
 	}
 	link := k.owner.link(t.Hop())
@@ -357,6 +367,9 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	}
 	link = link.toward(k.request.Shard)
 	k.stripe.flushLater(link)
+	if first && k.target.attested {
+		k.request.Attester = k.inquire(t)
+	}
 	return link.send(k)
 }
 

@@ -20,6 +20,7 @@
 //	reply.go             decoding what comes back on it
 //	lanes.go             further connections, to a node's other lanes
 //	local.go             the way to the process's own node
+//	attest.go            asking a follower beside a query, to spare its leader a round
 //	relays.go            which shard to ask for a value that is much read
 package dispatch
 
@@ -30,6 +31,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -99,6 +101,8 @@ type Dispatcher struct {
 	consumers  consumers
 	relays     relays
 	busy       busyKeys
+	// salt has clients ask different followers for attestations.
+	salt uint32
 	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64
 	// loads paces the batches of a restore, and uploads the writes that are made many at once.
@@ -110,7 +114,7 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
-	d := &Dispatcher{loads: window.New(), config: config, crew: stopper.New()}
+	d := &Dispatcher{loads: window.New(), config: config, crew: stopper.New(), salt: rand.Uint32()}
 	d.uploads = window.NewUpload(config.Timeout, d.isOut)
 	if config.Loop == nil {
 		d.stripes = make([]stripe, sharedStripes)

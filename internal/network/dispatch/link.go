@@ -63,6 +63,8 @@ type link struct {
 	avoidAt time.Duration
 	// spokeAt is used only in a main link: see nodeSpokeAt.
 	spokeAt atomic.Int64
+	// Until shunnedUntil the node is the last to be asked for attestations.
+	shunnedUntil atomic.Int64
 
 	mu sync.Mutex
 	// hangUp ends the connection, and is nil while there is none.
@@ -71,8 +73,10 @@ type link struct {
 	// failure is what a try is told that cannot be sent.
 	failure *api.Error
 	waiting map[uint64]*call
-	queue   *outbox.Queue
-	lastID  uint64
+	// inquiries are waiting for attestations.
+	inquiries map[uint64]*inquiry
+	queue     *outbox.Queue
+	lastID    uint64
 
 	// watching says that the timer will check the link.
 	watching bool
@@ -131,7 +135,7 @@ func (d *Dispatcher) link(node api.NodeID) *link {
 }
 
 func (d *Dispatcher) newLink(node api.NodeID) *link {
-	l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*call{}}
+	l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*call{}, inquiries: map[uint64]*inquiry{}}
 	l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
 	return l
 }
@@ -193,7 +197,7 @@ func (l *link) withdraw(id uint64, cancel bool) {
 	}
 }
 
-func (l *link) owes() bool { return len(l.waiting) > 0 || l.unheard || l.pinged }
+func (l *link) owes() bool { return len(l.waiting)+len(l.inquiries) > 0 || l.unheard || l.pinged }
 
 func (l *link) enqueue(req *api.NativeRequest) (size int) {
 	l.lastID++
@@ -379,15 +383,25 @@ func (l *link) receive(replies *replyReader) error {
 		if l.suspect.Load() {
 			l.suspect.Store(false)
 		}
-		k := l.waiting[reply.Id]
+		k, q := l.waiting[reply.Id], l.inquiries[reply.Id]
 		delete(l.waiting, reply.Id)
+		delete(l.inquiries, reply.Id)
 		l.mu.Unlock()
 		if reply.Error.GetAvoid() && now >= l.avoidAt {
 			l.avoidAt = now + avoidGap
 			l.owner.avoid(l.node)
 		}
-		if k != nil {
-			k.replied(event{node: l.node, id: reply.Id, reply: reply, lent: lent})
+		switch e := (event{node: l.node, id: reply.Id, reply: reply, lent: lent}); {
+		case q != nil:
+			q.attested(l.node, reply.Attestation, now)
+			lent.giveBack()
+		case k == nil:
+		case reply.Proviso == nil:
+			k.replied(e)
+		case k.inquiry == nil:
+			k.replied(event{node: l.node, id: reply.Id, unproven: true})
+		default:
+			k.inquiry.hold(k, e, now)
 		}
 	}
 }
@@ -406,6 +420,7 @@ func (l *link) fail(node *api.Node, cause error) {
 		k.tell(event{node: l.node, id: id, lost: err, received: established})
 	}
 	clear(l.waiting)
+	clear(l.inquiries)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
 	l.pinged, l.unheard = false, false
 	l.queue = outbox.New()

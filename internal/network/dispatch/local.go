@@ -19,6 +19,8 @@ type Local interface {
 	ClusterTime() time.Time
 	// Submit keeps the request, and calls respond once. It must not block, and nor does respond.
 	Submit(req *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply))
+	// Attest is as the node's answer to a client: see attest.go.
+	Attest(*api.AttestRequest) *api.Attestation
 	// Missed has the node look for a detour to another, and Detoured reports whether it has one.
 	Missed(node api.NodeID)
 	Detoured(node api.NodeID) bool

@@ -21,6 +21,8 @@ type forwardingNode struct {
 	held []func(*api.NativeReply)
 }
 
+func (*forwardingNode) Attest(*api.AttestRequest) *api.Attestation { return nil }
+
 func (n *forwardingNode) ID() api.NodeID       { return 1 }
 func (n *forwardingNode) View() *topology.View { return n.view }
 func (*forwardingNode) ClusterTime() time.Time { return time.Now() }

@@ -163,6 +163,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 		// the value, so that each caches a third; the hash's high bits chose the shard.
 		found.pick = uint16(q.valueID) | 1<<15
 	}
+	found.attested = bucket == 0 && found.pick == 0 && !req.Total && (index.Definition.Unique || !index.Definition.CheckOnRead)
 	return found, err
 }
 

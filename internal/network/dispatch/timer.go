@@ -24,6 +24,8 @@ type timer struct {
 	timer *time.Timer
 	// watched holds the links whose nodes may owe an answer.
 	watched []check
+
+	held heldAnswers
 }
 
 // check says when a link is next looked at.
@@ -112,6 +114,7 @@ func (d *Dispatcher) tick() {
 		l.watch()
 	}
 	now := t.now()
+	t.tickInquiries(now)
 	for i := range d.stripes {
 		s := &d.stripes[i]
 		if due := time.Duration(s.dueAt.Load()); due <= now {

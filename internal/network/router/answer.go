@@ -89,6 +89,14 @@ func (r *Router) Lost(c *Call, t Try, cause *api.Error, received bool, now time.
 	r.report()
 }
 
+// Repeat says that the answer to a try has had to be thrown away, through no fault of its node.
+func (r *Router) Repeat(c *Call, t Try, now time.Duration) {
+	r.now = now
+	c.take(t.Node, t.Via)
+	r.advance(c)
+	r.report()
+}
+
 // lost handles a try that will get no answer. If that was its way to the leader, the call waits for news.
 func (r *Router) lost(c *Call, cause *api.Error, wayToLeader bool) {
 	if cause.Code != api.Error_UNAVAILABLE {

@@ -77,6 +77,9 @@ func (c *ClientConn) Serve(ctx context.Context, read func() error) error {
 // it, so that no other need wake for that. For shard 0 the reader's does.
 func (c *ClientConn) FlushSoon(from api.ShardID) { c.socketsOf(from).flushSoon(c) }
 
+// Flush writes the Outbox at once. It never waits.
+func (c *ClientConn) Flush() { c.flush() }
+
 func (c *ClientConn) flush() {
 	if c.Outbox.Bytes() > 0 && !c.TryDrain(c.Outbox) {
 		c.Outbox.Wake()

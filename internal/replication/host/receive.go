@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
@@ -170,6 +171,23 @@ func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire
 		reader.sendFrame(from, answers, 0)
 	}
 	return left
+}
+
+// Attest is a follower's part in a client's check of a leader (dispatch/attest.go). It refuses, with nil, whenever the node
+// would not answer another node's check of that leader. It never waits.
+func (h *Host) Attest(ask *api.AttestRequest) *api.Attestation {
+	heeded := h.standing.Load().Heeded
+	switch {
+	case h.Origin() == fingerprint.Copied, h.control.escrows.unproven.Load(), h.rollbacks.noticed.Load():
+		return nil
+	case heeded != nil && !heeded[ask.Leader], h.View().Node(ask.Leader) == nil, !h.heeds(ask.Leader):
+		return nil
+	}
+	attestation := h.terms.Attest(ask.Replica)
+	if attestation != nil {
+		attestation.Run, attestation.Clock = h.cfg.Run, int64(h.cfg.Clock.Now())
+	}
+	return attestation
 }
 
 // isUrgent reports whether an envelope is a step of a lookup.

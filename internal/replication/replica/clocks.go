@@ -69,6 +69,9 @@ func (t *term) Elapsed(since *peerclock.Readings, until time.Duration) time.Dura
 	if since == nil || t.clocks.local {
 		return 0
 	}
+	if t.proviso.answering {
+		return t.proviso.elapsed(since)
+	}
 	return t.clocks.Elapsed(since, until)
 }
 

@@ -40,6 +40,17 @@ func (ts *Terms) Answer(m *wire.ReadIndex, run uint64, now time.Duration) bool {
 	return true
 }
 
+// Attest returns what a replica tells a client, but for the clock, or nil.
+func (ts *Terms) Attest(id api.ReplicaID) *api.Attestation {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	p := ts.byReplica[id]
+	if p == nil {
+		return nil
+	}
+	return &api.Attestation{Replica: id, Term: api.Term(p.term), VectorHash: p.vectorHash}
+}
+
 // AnswerInPlace answers the catalog's inquiry (absence.go) for a replica that the node cannot make while it holds an
 // earlier one. If the node knows of a give-up at all, that is in the earlier one's vector. It answers no other round.
 func (ts *Terms) AnswerInPlace(e *wire.Envelope) bool {

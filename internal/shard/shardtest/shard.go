@@ -457,6 +457,16 @@ func (t *term) Barrier(_ *shard.Request, done func()) {
 	t.queueIfLeading(&Step{Kind: Barrier, take: done})
 }
 
+// UnderProviso leaves it to the test to say whether the leader still led when the call began.
+func (t *term) UnderProviso(req *shard.Request, answer func()) bool {
+	if req.Attester == 0 || req.Proviso != nil {
+		return false
+	}
+	req.Proviso = &api.Proviso{}
+	answer()
+	return true
+}
+
 func (t *term) FullDisk() *wire.FullDisk { return t.Disk }
 
 func (t *term) queueIfLeading(step *Step) {

@@ -16,34 +16,43 @@ import (
 // Mark places a leave mark, and acknowledges it after a barrier. Without the barrier a later leader
 // might hold a lease already, from an earlier leader of the source, and would never hear of the mark.
 func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
-	if req.Answered() {
-		return
+	if in.place(req, in.sources[source], mark) {
+		in.Acknowledge(req, mark.Key)
 	}
-	switch s := in.sources[source]; {
+}
+
+// place returns false if the request has been answered.
+func (in *Ingester) place(req *shard.Request, s *source, mark *wire.Intent) bool {
+	switch {
+	case req.Answered():
+		return false
 	case mark.Committed != 0 && mark.Committed <= s.visible && mark.Timeline == s.timeline:
 		// Its change has done the job. In another timeline that LSN may be of a change that a restore has lost.
 	case in.marks.Count() >= state.MaxIntents:
 		req.Fail(in.state.TooManyIntents(in.term))
-		return
+		return false
 	default:
 		s.stir()
-		in.marks.Place(source, mark)
+		in.marks.Place(s.position, mark)
 	}
-	in.Acknowledge(req, mark.Key)
+	return true
 }
 
 // Acknowledge answers a mark that has been placed, or whose source has been replaced by its children, so that all its changes are visible.
 func (in *Ingester) Acknowledge(req *shard.Request, key []byte) {
-	in.term.Barrier(req, func() {
-		failpoint.Hit("intent-placed")
-		floor := in.floorFor(req.From.Shard, key)
-		if push := req.GetFeed(); push != nil {
-			in.term.Tell(req.From, in.acknowledgement.of(push, floor))
-			req.Reply(nil)
-			return
-		}
-		req.Reply(&wire.Reply{Floor: floor, Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
-	})
+	in.term.Barrier(req, func() { in.acknowledgeNow(req, key) })
+}
+
+// acknowledgeNow follows a barrier that began after the request had arrived.
+func (in *Ingester) acknowledgeNow(req *shard.Request, key []byte) {
+	failpoint.Hit("intent-placed")
+	floor := in.floorFor(req.From.Shard, key)
+	if push := req.GetFeed(); push != nil {
+		in.term.Tell(req.From, in.acknowledgement.of(push, floor))
+		req.Reply(nil)
+		return
+	}
+	req.Reply(&wire.Reply{Floor: floor, Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
 }
 
 // acknowledgement is the memory of every answer to a push, which Tell copies.

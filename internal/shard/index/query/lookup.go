@@ -86,43 +86,48 @@ func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) boo
 	return true
 }
 
+// A proviso will do for the barrier, since the holders are read from the log's state, which every later leader has too.
 func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
-	s.term.Barrier(req, func() {
-		if err := s.state.Refusal(s.env.View()); err != nil {
-			req.Fail(err)
-			return
+	if answer := func() { s.lookUpAsLeader(req, p) }; !s.term.UnderProviso(req, answer) {
+		s.term.Barrier(req, answer)
+	}
+}
+
+func (s *Server) lookUpAsLeader(req *shard.Request, p plan) {
+	if err := s.state.Refusal(s.env.View()); err != nil {
+		req.Fail(err)
+		return
+	}
+	if s.undecided[string(p.Value)] {
+		req.Fail(cannotDecide(s.state.ID))
+		return
+	}
+	if s.state.Unconfirmed(s.env) && (s.MayLack == nil || s.MayLack(p.Value)) {
+		s.awaitConfirmation(req, p)
+		return
+	}
+	holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
+	if len(holders) == 1 && s.answers(holders[0]) {
+		s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
+		return
+	}
+	if s.lacksGrants {
+		req.Fail(cannotDecide(s.state.ID))
+		return
+	}
+	if s.DelaysDenial != nil && s.DelaysDenial(req, func() { s.lookUp(req, p) }) {
+		return
+	}
+	if s.Granted != nil {
+		if h, found := s.Granted(p.Value); found {
+			holders = append(holders, h)
 		}
-		if s.undecided[string(p.Value)] {
-			req.Fail(cannotDecide(s.state.ID))
-			return
-		}
-		if s.state.Unconfirmed(s.env) && (s.MayLack == nil || s.MayLack(p.Value)) {
-			s.awaitConfirmation(req, p)
-			return
-		}
-		holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
-		if len(holders) == 1 && s.answers(holders[0]) {
-			s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
-			return
-		}
-		if s.lacksGrants {
-			req.Fail(cannotDecide(s.state.ID))
-			return
-		}
-		if s.DelaysDenial != nil && s.DelaysDenial(req, func() { s.lookUp(req, p) }) {
-			return
-		}
-		if s.Granted != nil {
-			if h, found := s.Granted(p.Value); found {
-				holders = append(holders, h)
-			}
-		}
-		if len(holders) == 0 {
-			s.replyWithOwner(req, p, nil, 0)
-			return
-		}
-		s.findOwnerOrDeny(req, p, append([]state.Holder(nil), holders...))
-	})
+	}
+	if len(holders) == 0 {
+		s.replyWithOwner(req, p, nil, 0)
+		return
+	}
+	s.findOwnerOrDeny(req, p, append([]state.Holder(nil), holders...))
 }
 
 // findOwnerOrDeny takes the holders that were read after a barrier. A transaction may pass the value on while they are

@@ -155,6 +155,9 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 		return
 	}
 	p, err := newPlan(s.state, catalog, q)
+	if q.Total || q.LookBackMs > 0 {
+		req.Attester = 0 // These go by more than one reading of the entries, so they keep their barriers.
+	}
 	switch {
 	case err != nil:
 		req.Fail(err)

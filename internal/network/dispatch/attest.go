@@ -1,0 +1,209 @@
+package dispatch
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+)
+
+// An index's leader may have been replaced, or paused with its clocks, so some follower must be heard during every query.
+// If the leader asks, that takes four hops in a row. So a query's first try goes to the leader, and a request for an
+// attestation goes to one follower beside it. The leader then answers at once, with a proviso (replica/proviso.go).
+// The call sees that answer only once an attestation has borne the proviso out. That takes two hops.
+//
+// If the follower is late or disagrees, the other is asked, and the first is shunned for a while. If that does not help
+// either, the answer is thrown away, and the call's further tries leave it to the leader to make its round.
+
+const (
+	// An attestation is late once it has taken twice as long as the leader's answer, and this much more.
+	attestationSlack = 2 * time.Millisecond
+	// The answer is thrown away after as long again, and this much more.
+	attestationPatience = 25 * time.Millisecond
+	shunFor             = 5 * time.Second
+)
+
+// inquiry is one query's business with the followers. Links and the timer may keep it after the call has ended.
+type inquiry struct {
+	owner  *Dispatcher
+	leader api.NodeID
+	// followers is in the order in which they are asked.
+	followers [2]*api.Member
+	began     time.Duration
+
+	mu              sync.Mutex
+	given           [2]*api.Attestation
+	asked, answered int
+	// call is nil unless its answer is being held. The next step is due at dueAt, and took is how long the leader has taken.
+	call        *call
+	answer      event
+	dueAt, took time.Duration
+}
+
+// inquire asks a follower about the leader that is to get a call's first try, and returns it, or 0. The stripe is locked.
+func (k *call) inquire(t router.Try) api.ReplicaID {
+	d, view := k.owner, k.owner.View()
+	members := view.Shard(k.routed.Shard).GetMembers()
+	at := slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == t.Node })
+	// With more replicas one follower is too few. A leader on this node has its round in the time that an attestation would take.
+	if len(members) != 3 || at < 0 || t.Via != 0 || d.isLocal(t.Node) || !version.Has(view.Format, version.Attestations) {
+		return 0
+	}
+	now, turn := d.timer.now(), int((uint32(k.routed.Shard)+d.salt)%2)
+	first, second := members[(at+1+turn)%3], members[(at+2-turn)%3]
+	rank := d.rankAsAttester(first.Node, now)
+	if other := d.rankAsAttester(second.Node, now); other < rank {
+		first, second, rank = second, first, other
+	}
+	if rank == router.Never {
+		k.stripe.flushLater(d.link(first.Node).prepare())
+		k.stripe.flushLater(d.link(second.Node).prepare())
+		return 0
+	}
+	q := &inquiry{owner: d, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, asked: 1}
+	if d.isLocal(first.Node) {
+		if q.given[0], q.answered = d.config.Local.Attest(&api.AttestRequest{Replica: first.Replica, Leader: t.Node}), 1; q.given[0] == nil {
+			return 0
+		}
+	} else if l := d.link(first.Node); l.ask(q, first.Replica) {
+		k.stripe.flushLater(l)
+	} else {
+		return 0
+	}
+	k.inquiry = q
+	return first.Replica
+}
+
+// rankAsAttester is lower for a better node, and router.Never for one that cannot be asked at once.
+func (d *Dispatcher) rankAsAttester(node api.NodeID, now time.Duration) time.Duration {
+	if d.isLocal(node) {
+		return 0
+	}
+	l := d.link(node)
+	if l.open.Load() == nil || l.suspect.Load() {
+		return router.Never
+	}
+	return max(time.Duration(l.shunnedUntil.Load()), now)
+}
+
+// hold takes a call's answer that has a proviso. Like the other steps it may end the call, so no lock may be held.
+func (q *inquiry) hold(k *call, answer event, now time.Duration) {
+	q.mu.Lock()
+	q.call, q.answer, q.took = k, answer, now-q.began
+	q.dueAt = now + q.took + attestationSlack
+	if dueAt := q.step(now); dueAt != router.Never {
+		q.owner.timer.await(q, dueAt)
+	}
+}
+
+// attested takes a follower's reply, which may have no attestation.
+func (q *inquiry) attested(node api.NodeID, a *api.Attestation, now time.Duration) {
+	q.mu.Lock()
+	q.given[slices.IndexFunc(q.followers[:], func(m *api.Member) bool { return m.Node == node })] = a
+	q.answered++
+	q.step(now)
+}
+
+// tick returns when it is next needed, or router.Never.
+func (q *inquiry) tick(now time.Duration) time.Duration {
+	q.mu.Lock()
+	return q.step(now)
+}
+
+// step unlocks the inquiry, does what is due, and returns when the timer is next needed.
+func (q *inquiry) step(now time.Duration) (dueAt time.Duration) {
+	k, answer := q.call, q.answer
+	if k == nil {
+		q.mu.Unlock()
+		return router.Never
+	}
+	proviso := answer.reply.Proviso
+	holds, stuck := proviso.HoldsBy(q.given[0]) || proviso.HoldsBy(q.given[1]), q.answered == q.asked || now >= q.dueAt
+	switch {
+	case !holds && !stuck:
+		defer q.mu.Unlock()
+		return q.dueAt
+	case !holds && q.asked == 1:
+		q.asked, q.dueAt = 2, now+q.took+attestationPatience
+		q.mu.Unlock()
+		q.askSecond(proviso, now)
+		return now + q.took + attestationPatience
+	}
+	q.call, q.answer = nil, event{}
+	q.mu.Unlock()
+	if !holds {
+		answer = event{node: answer.node, id: answer.id, unproven: true}
+	}
+	k.replied(answer)
+	return router.Never
+}
+
+func (q *inquiry) askSecond(proviso *api.Proviso, now time.Duration) {
+	d, first, second := q.owner, q.followers[0], q.followers[1]
+	if !d.isLocal(first.Node) {
+		d.link(first.Node).shunnedUntil.Store(int64(now + shunFor))
+	}
+	if l := d.link(second.Node); proviso.Names(second.Replica) && l.ask(q, second.Replica) {
+		l.open.Load().flush()
+	} else {
+		q.attested(second.Node, nil, now)
+	}
+}
+
+// ask queues a request for an attestation, and reports whether it could. If the connection fails, the inquiry finds the reply late.
+func (l *link) ask(q *inquiry, replica api.ReplicaID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.inquiries) >= maxUnanswered || l.hangUp == nil && !l.dial(0) {
+		return false
+	}
+	l.expect()
+	request := api.NativeRequest{Attest: &api.AttestRequest{Replica: replica, Leader: q.leader}}
+	l.enqueue(&request)
+	l.inquiries[request.Id] = q
+	return true
+}
+
+// prepare returns a link that is connecting, if it can, so that later queries may use it.
+func (l *link) prepare() *link {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp == nil && l.dial(0) {
+		l.expect() // The ping that follows bounds the handshake, and its answer clears an earlier suspicion.
+	}
+	return l
+}
+
+// heldAnswers are the inquiries that have lately held one. Nearly all have ended by the time that the timer looks.
+type heldAnswers struct {
+	mu          sync.Mutex
+	open, spare []*inquiry
+}
+
+func (t *timer) await(q *inquiry, at time.Duration) {
+	h := &t.held
+	h.mu.Lock()
+	h.open = append(h.open, q)
+	h.mu.Unlock()
+	t.fireBy(at)
+}
+
+func (t *timer) tickInquiries(now time.Duration) {
+	h := &t.held
+	h.mu.Lock()
+	open := h.open
+	h.open, h.spare = h.spare, nil
+	h.mu.Unlock()
+	for _, q := range open {
+		if dueAt := q.tick(now); dueAt != router.Never {
+			t.await(q, dueAt)
+		}
+	}
+	clear(open)
+	h.mu.Lock()
+	h.spare = open[:0]
+	h.mu.Unlock()
+}

@@ -41,10 +41,10 @@ func (in *Ingester) ConfirmShown(feeds uint64) { in.shown.confirmed = max(in.sho
 
 func (in *Ingester) expectsProvisos() bool { return in.queue.tickedAt < in.shown.expectedUntil }
 
-// noteShown takes a feed's fresh mutations, before they become visible. The answer to a fetch may bring any change, and is not held back.
+// noteShown takes a feed's fresh mutations, before they become visible. The answer to a fetch may bring any change, and
+// does not say which invalidations are over.
 func (in *Ingester) noteShown(feed *wire.Feed, fresh []*wire.Mutation) {
-	mayBeHidden := func(e *wire.Mutation) bool { return e.Invalidates && e.Version > feed.Revealed }
-	if feed == in.shown.released || !slices.ContainsFunc(fresh, mayBeHidden) {
+	if feed == in.shown.released || !slices.ContainsFunc(fresh, (*wire.Mutation).GetInvalidates) {
 		return
 	}
 	in.shown.feeds++
@@ -53,27 +53,32 @@ func (in *Ingester) noteShown(feed *wire.Feed, fresh []*wire.Mutation) {
 	}
 }
 
-// holdsBack also keeps a source's pushes in their order.
-func (in *Ingester) holdsBack(s *source, push *wire.Feed) bool {
-	return s.held > 0 || push.Invalidates && in.expectsProvisos()
+// heldPush is one that waits for its barrier. The source's later feeds would find a gap, so they wait behind it.
+// Open requests and calls bound those.
+type heldPush struct{ behind []func() }
+
+// inOrder calls take once the source's pushes so far have been received.
+func (s *source) inOrder(take func()) {
+	if s.lastHeld == nil {
+		take()
+	} else {
+		s.lastHeld.behind = append(s.lastHeld.behind, take)
+	}
 }
 
 // hold is Push with the barrier first.
 func (in *Ingester) hold(req *shard.Request, s *source, push *wire.Feed) {
-	s.held++
+	held := &heldPush{}
+	s.lastHeld = held
 	in.term.Barrier(req, func() {
-		if s.held--; s.replaced || in.sourceAt(s.shard) != s {
-			req.Reply(nil) // It has been split or merged meanwhile. It asks again by a call, if it must.
-			return
+		if s.lastHeld == held {
+			s.lastHeld = nil
 		}
 		in.shown.released = push
-		in.receive(s, push, nil)
+		in.takePush(req, s, push, in.acknowledgeNow)
 		in.shown.released = nil
-		var mark wire.Intent
-		if !push.Invalidation(&mark) {
-			req.Reply(nil)
-		} else if in.place(req, s, &mark) {
-			in.acknowledgeNow(req, mark.Key)
+		for _, take := range held.behind {
+			take()
 		}
 	})
 }

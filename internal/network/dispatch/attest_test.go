@@ -1,0 +1,171 @@
+package dispatch
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// attestingShard is three nodes, of which the first leads in term 7. Its pages say whether they were made under a proviso.
+type attestingShard struct {
+	*Dispatcher
+	// A follower, by its node, attests to this term. With 0 it refuses, and with -1 it is silent.
+	terms, asked [4]atomic.Int64
+}
+
+const attestedShard = 5
+
+func newAttestingShard(t *testing.T) *attestingShard {
+	s := &attestingShard{Dispatcher: New(Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})}
+	t.Cleanup(s.Close)
+	delta := &api.Delta{Version: 1, Format: version.Format6, Shards: []*api.Shard{{Id: attestedShard, PreferredLeader: 1}}}
+	for id := api.NodeID(1); id <= 3; id++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				s.serve(id, conn)
+			}
+		}()
+		s.terms[id].Store(7)
+		delta.Nodes = append(delta.Nodes, &api.Node{Id: id, Address: listener.Addr().String()})
+		delta.Shards[0].Members = append(delta.Shards[0].Members, &api.Member{Node: id, Replica: api.ReplicaID(id)})
+	}
+	s.salt = 1 // It asks node 2 first.
+	s.Adopt(new(topology.View).Apply(delta))
+	if s.ask(t) {
+		t.Fatal("a follower was asked before its link was open")
+	}
+	for s.link(2).open.Load() == nil || s.link(3).open.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return s
+}
+
+func (s *attestingShard) serve(node api.NodeID, conn net.Conn) {
+	defer conn.Close()
+	read := func() []byte {
+		var size uint32
+		if binary.Read(conn, binary.BigEndian, &size) != nil {
+			return nil
+		}
+		message := make([]byte, size)
+		_, _ = io.ReadFull(conn, message)
+		return message
+	}
+	write := func(reply *api.NativeReply) {
+		message, _ := reply.MarshalVT()
+		_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...))
+	}
+	_, _ = conn.Read(make([]byte, 1))
+	read()
+	write(&api.NativeReply{})
+	for message := read(); message != nil; message = read() {
+		var req api.NativeRequest
+		_ = req.UnmarshalVTUnsafe(message)
+		reply := &api.NativeReply{Id: req.Id}
+		switch term := s.terms[node].Load(); {
+		case req.Attest != nil:
+			if s.asked[node].Add(1); term < 0 {
+				continue
+			} else if term > 0 && req.Attest.Leader == 1 {
+				reply.Attestation = &api.Attestation{Replica: req.Attest.Replica, Term: api.Term(term)}
+			}
+		case req.Query != nil && node != 1:
+			continue
+		case req.Attester != 0:
+			reply.Query = &api.QueryReply{StoppedEarly: true}
+			reply.Proviso = &api.Proviso{Term: 7, Followers: []*api.Proviso_Follower{{Replica: 2}, {Replica: 3}}}
+		case req.Query != nil:
+			reply.Query = &api.QueryReply{}
+		}
+		write(reply)
+	}
+}
+
+func (s *attestingShard) ask(t *testing.T) (underProviso bool) {
+	t.Helper()
+	k := s.newCall()
+	k.request.Query = &api.QueryRequest{}
+	reply, err := k.do(t.Context(), func(*topology.View) (target, error) { return target{shard: attestedShard, attested: true}, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return reply.Query.StoppedEarly
+}
+
+// eventually allows for a machine that is so busy that a follower seems late.
+func (s *attestingShard) eventually(t *testing.T) bool { return s.ask(t) || s.ask(t) || s.ask(t) }
+
+func TestAnAnswerUnderAProvisoStandsOnlyIfAFollowerBearsItOut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		second, third int64
+		stands        bool
+	}{
+		"both agree":                    {7, 7, true},
+		"the first to be asked is mute": {-1, 7, true},
+		"the first to be asked refuses": {0, 7, true},
+		"both know a later term":        {8, 8, false},
+		"both refuse":                   {0, 0, false},
+		"both are mute":                 {-1, -1, false},
+		"one knows better, one is mute": {8, -1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newAttestingShard(t)
+			s.terms[2].Store(c.second)
+			s.terms[3].Store(c.third)
+			if stands := s.eventually(t); stands != c.stands {
+				t.Errorf("the answer stands: %v", stands)
+			}
+		})
+	}
+}
+
+func TestAFollowerThatWasLateIsNotAskedFirstAgain(t *testing.T) {
+	t.Parallel()
+	const queries = 100
+	s := newAttestingShard(t)
+	s.terms[2].Store(-1)
+	for range queries {
+		s.ask(t)
+	}
+	if late, other := s.asked[2].Load(), s.asked[3].Load(); late == 0 || late > queries/2 || other < queries/2 {
+		t.Errorf("the mute follower was asked %d times, and the other %d", late, other)
+	}
+}
+
+func TestAProvisoHoldsOnlyByAnAttestationThatFitsInEveryPart(t *testing.T) {
+	proviso := &api.Proviso{Term: 7, VectorHash: 1, Followers: []*api.Proviso_Follower{{Replica: 2, Run: 3, Earliest: 10, Latest: 20}}}
+	fitting := &api.Attestation{Replica: 2, Term: 7, VectorHash: 1, Run: 3, Clock: 20}
+	if !proviso.HoldsBy(fitting) || proviso.HoldsBy(nil) {
+		t.Fatal("a fitting attestation is refused, or none is needed")
+	}
+	for name, spoil := range map[string]func(*api.Attestation){
+		"another replica":        func(a *api.Attestation) { a.Replica++ },
+		"a later term":           func(a *api.Attestation) { a.Term++ },
+		"another crash vector":   func(a *api.Attestation) { a.VectorHash++ },
+		"another run":            func(a *api.Attestation) { a.Run++ },
+		"a later clock":          func(a *api.Attestation) { a.Clock++ },
+		"a clock that was reset": func(a *api.Attestation) { a.Clock = 9 },
+	} {
+		a := fitting.CloneVT()
+		if spoil(a); proviso.HoldsBy(a) {
+			t.Errorf("it holds by %s", name)
+		}
+	}
+}

@@ -108,7 +108,14 @@ func (s *attestingShard) ask(t *testing.T) (underProviso bool) {
 }
 
 // eventually allows for a machine that is so busy that a follower seems late.
-func (s *attestingShard) eventually(t *testing.T) bool { return s.ask(t) || s.ask(t) || s.ask(t) }
+func (s *attestingShard) eventually(t *testing.T) bool {
+	for range 3 {
+		if s.ask(t) {
+			return true
+		}
+	}
+	return false
+}
 
 func TestAnAnswerUnderAProvisoStandsOnlyIfAFollowerBearsItOut(t *testing.T) {
 	t.Parallel()

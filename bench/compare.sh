@@ -3,24 +3,24 @@
 #
 #   bench/compare.sh [SYSTEM[=BINARY]...] [-- FLAGS]
 #
-# The systems are ledgerline, 07279f2b, baseline, postgres and mongodb, and cassandra and citus if they are named. A version of
-# Ledgerline is built from git unless its binary is given. FLAGS go to every sweep, and RATES=1000,2000 replaces the
-# rates, which suit 32 cores. The sweeps' own output goes to .data/compare/. The peers need Debian 12, root and
-# micromamba. Citus must already be installed.
+# The systems are ledgerline, 00d62b12, baseline and postgres, and citus, mongodb and cassandra if they are named. A version of
+# Ledgerline is built from git unless its binary is given. Each rate runs for a minute, or for DURATION=10s. RATES=1000,2000
+# replaces the rates, which suit 32 cores, and FLAGS go to every sweep. The sweeps' own output goes to .data/compare/.
+# The peers need Debian 12 and root, and MongoDB micromamba. Citus must already be installed.
 set -euo pipefail
 
 systems=()
 declare -A binaries
 while (($#)) && [[ $1 != -- ]]; do
   system=${1%%=*}
-  [[ $system =~ ^(ledgerline|07279f2b|baseline|postgres|mongodb|cassandra|citus)$ ]] ||
+  [[ $system =~ ^(ledgerline|00d62b12|baseline|postgres|mongodb|cassandra|citus)$ ]] ||
     { echo "no system named $system: see the top of $0" >&2; exit 2; }
   [[ $1 != *=* ]] || binaries[$system]=$(realpath -e "${1#*=}")
   systems+=("$system")
   shift
 done
 flags=("${@:2}")
-((${#systems[@]})) || systems=(ledgerline 07279f2b baseline postgres mongodb)
+((${#systems[@]})) || systems=(ledgerline 00d62b12 baseline postgres)
 cd "$(dirname "$0")/.."
 work=$PWD/.data/compare
 mkdir -p "$work"
@@ -30,27 +30,27 @@ build() {
   binaries[$1]=$work/$1
   case $1 in
   ledgerline) CGO_ENABLED=0 go build -o "$work/$1" ./cmd/ledgerline ;;
-  07279f2b | baseline)
+  00d62b12 | baseline)
     [[ $1 != baseline ]] || commit=$(<bench/BASELINE)
     git archive --prefix=source/ "$commit" | tar -x -C "$work"
     CGO_ENABLED=0 go build -C "$work/source" -buildvcs=false -o "$work/$1" ./cmd/ledgerline
     rm -r "$work/source"
     ;;
-  *) go build -C bench/peers -o "$work/$1" . ;;
+  peers) go build -C bench/peers -o "$work/$1" . ;;
+  *) binaries[$1]=$work/peers ;;
   esac
 }
 
 # Each system's generator gets as many of every 32 CPUs as it needs at that system's highest rate, and the servers
-# get the rest. This version takes 11 by default. The baseline has one client, and cannot set CPUs aside.
+# get the rest. Ledgerline takes 11 by default. The baseline has one client, and cannot set CPUs aside.
 measure() {
   local run rates cpus audit=false
   case $1 in
-  ledgerline) run=(bench sweep) rates=12000,30000,60000,100000,125000,150000,175000,200000 audit=true ;;
-  07279f2b) run=(bench sweep) rates=12000,30000,50000,60000 cpus=5 ;;
-  baseline) run=(bench sweep) rates=2000,12000,30000 ;;
-  postgres) run=(postgres) rates=12000,30000,40000,50000 cpus=6 ;;
+  ledgerline | 00d62b12) run=(bench sweep) rates=30000,100000 audit=true ;;
+  baseline) run=(bench sweep) rates=30000 ;;
+  postgres) run=(postgres) rates=30000,50000 cpus=6 ;;
   mongodb) run=(mongodb) rates=4000,6000,8000,12000,30000 cpus=4 ;;
-  citus) run=(citus) rates=6000,12000,20000,30000,40000 cpus=6 ;;
+  citus) run=(citus) rates=12000,30000 cpus=6 ;;
   cassandra) run=(cassandra) rates=4000,8000,12000 cpus=4 ;;
   esac
   [[ -z ${cpus:-} ]] || run+=(--generator-cpus $(($(nproc) * cpus / 32)))
@@ -58,7 +58,7 @@ measure() {
   rm -f "$json"
   sync # Otherwise this system would share the disk with what the last one wrote.
   SECONDS=0
-  if ! "${binaries[$1]}" "${run[@]}" --rates "${RATES:-$rates}" --duration 6s --warmup 2s --audit=$audit \
+  if ! "${binaries[$1]}" "${run[@]}" --rates "${RATES:-$rates}" --duration "${DURATION:-60s}" --warmup 2s --audit=$audit \
     --json "$json" "${flags[@]}" &>"$log"; then
     failed=1
     echo "# $1 FAILED: $(tail -c 300 "$log")" >&2

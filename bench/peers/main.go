@@ -44,7 +44,7 @@ func main() {
 		RunE:  func(_ *cobra.Command, args []string) error { return chart.Draw(os.Stdout, args[0], args[1]) },
 	}, &cobra.Command{
 		Use:   "headline ROWS.csv",
-		Short: "Print the README's table, of the rates that kept the limits",
+		Short: "Print the README's table",
 		Args:  cobra.ExactArgs(1),
 		RunE:  func(_ *cobra.Command, args []string) error { return chart.PrintHeadline(os.Stdout, args[0]) },
 	}, &cobra.Command{
@@ -187,10 +187,13 @@ func sweep(ctx context.Context, options bench.Options, practice time.Duration, s
 	if group.CPUs, err = runner.DivideCPUs(); err != nil {
 		return err
 	}
+	began := time.Now()
+	logStep := func(step string) { fmt.Fprintf(os.Stderr, "after %.0f s, %s\n", time.Since(began).Seconds(), step) }
 	store, err := start(ctx, group, options)
 	if err != nil {
 		return err
 	}
+	logStep("the servers run")
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -210,6 +213,7 @@ func sweep(ctx context.Context, options bench.Options, practice time.Duration, s
 	if err := runner.Prepare(ctx, store); err != nil {
 		return err
 	}
+	logStep("the data is loaded")
 	if s, ok := store.(interface{ Settle(context.Context) error }); ok {
 		err = s.Settle(ctx)
 	}
@@ -221,6 +225,7 @@ func sweep(ctx context.Context, options bench.Options, practice time.Duration, s
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	logStep("the runs begin")
 	result, err := runner.Sweep(ctx)
 	if err != nil {
 		return err

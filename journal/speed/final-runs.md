@@ -7,7 +7,7 @@ the host's, over a whole command. A few seconds is a quiet host. Every run that 
 ## The comparison
 
 Three rounds of `bench/compare.sh` at 6d9b5984, with 6 s at each rate. No answer was wrong, and our audits passed.
-[peers.csv](../../bench/results/peers.csv) has every row. The host wait was 2.8, 1.4 and 4.5 s for this version and
+[peers.csv](../results/peers-6d9b5984.csv) has every row. The host wait was 2.8, 1.4 and 4.5 s for this version and
 07279f2b together, and 503, 13 and 7.7 s for the baseline, PostgreSQL and MongoDB together.
 
 - **The capacity is 125,000 a second,** which held in two runs here and in all three below. The goal of 150,000 is

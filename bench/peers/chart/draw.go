@@ -23,19 +23,19 @@ const ceiling = 1000
 
 var colors = []color.Color{
 	color.RGBA{0, 114, 178, 255}, color.RGBA{0, 158, 115, 255}, color.RGBA{213, 94, 0, 255},
-	color.RGBA{204, 121, 167, 255}, color.RGBA{230, 159, 0, 255}, color.Gray{90},
+	color.RGBA{204, 121, 167, 255}, color.RGBA{230, 159, 0, 255}, color.Gray{90}, color.RGBA{86, 180, 233, 255},
 }
 
-// The README shows these systems, at the common rates and at the highest of each.
-var (
-	headlined = []struct{ system, title string }{
-		{"ledgerline", "Ledgerline, 3 nodes"},
-		{"postgres", "PostgreSQL 15, not sharded"},
-		{"mongodb", "MongoDB 7.0, sharded"},
-		{"citus", "Citus 13, sharded"},
-	}
-	common = []float64{12_000, 30_000}
-)
+// titled has the systems in the order and by the names that the README and the chart show.
+var titled = []struct{ system, title string }{
+	{"ledgerline", "Ledgerline 0.2.0"},
+	{"00d62b12", "Ledgerline at 00d62b12"},
+	{"baseline", "Ledgerline's first version"},
+	{"postgres", "PostgreSQL 15, not sharded"},
+	{"citus", "Citus 13, sharded by what is looked up"},
+	{"mongodb", "MongoDB 7.0, sharded by what is looked up"},
+	{"cassandra", "Cassandra 5.0"},
+}
 
 // Draw prints the rows of a file as a Markdown table, and plots them.
 func Draw(table io.Writer, rows, picture string) error {
@@ -48,19 +48,17 @@ func Draw(table io.Writer, rows, picture string) error {
 	p := plot.New()
 	p.Title.Text = "The slower of login and list: median, best and worst run"
 	p.X.Label.Text, p.Y.Label.Text = "operations per second, offered", "p99, ms"
-	p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, ticks(2000, 5000, 10_000, 20_000, 50_000, 100_000, 200_000)
+	p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, ticks(rates(points)...)
 	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, ticks(0.3, 1, 3, 10, 30, 100, 300, ceiling)
 	p.Legend.Top, p.Legend.Left = true, true
 	grid, limit := plotter.NewGrid(), plotter.NewFunction(func(float64) float64 { return report.LookupLimit })
 	grid.Vertical.Color, grid.Horizontal.Color, limit.Dashes = color.Gray{225}, color.Gray{225}, plotutil.Dashes(1)
 	p.Add(grid, limit)
-	var systems []string
-	for _, point := range points {
-		if !slices.Contains(systems, point.system) {
-			if err := addSystem(p, points, point.system, len(systems)); err != nil {
+	for nth, shown := range titled {
+		if own := pointsOf(points, shown.system); len(own) > 0 {
+			if err := addSystem(p, own, shown.title, nth); err != nil {
 				return err
 			}
-			systems = append(systems, point.system)
 		}
 	}
 	p.Legend.Add("the limit", limit)
@@ -74,12 +72,10 @@ func addSystem(p *plot.Plot, points []point, name string, nth int) error {
 		plotter.YErrors
 	}
 	for _, point := range points {
-		if point.system == name {
-			low, median, high := point.spread(login, list)
-			low, median, high = min(low, ceiling), min(median, ceiling), min(high, ceiling)
-			data.XYs = append(data.XYs, plotter.XY{X: point.rate, Y: median})
-			data.YErrors = append(data.YErrors, struct{ Low, High float64 }{median - low, high - median})
-		}
+		low, median, high := point.spread(login, list)
+		low, median, high = min(low, ceiling), min(median, ceiling), min(high, ceiling)
+		data.XYs = append(data.XYs, plotter.XY{X: point.rate, Y: median})
+		data.YErrors = append(data.YErrors, struct{ Low, High float64 }{median - low, high - median})
 	}
 	line, marks, err := plotter.NewLinePoints(data)
 	if err != nil {
@@ -96,6 +92,23 @@ func addSystem(p *plot.Plot, points []point, name string, nth int) error {
 	return nil
 }
 
+// pointsOf returns one system's points, by their rates.
+func pointsOf(points []point, system string) []point {
+	own := slices.DeleteFunc(slices.Clone(points), func(p point) bool { return p.system != system })
+	slices.SortFunc(own, func(a, b point) int { return cmp.Compare(a.rate, b.rate) })
+	return own
+}
+
+// rates returns each rate at which some system ran.
+func rates(points []point) (rates []float64) {
+	for _, p := range points {
+		if !slices.Contains(rates, p.rate) {
+			rates = append(rates, p.rate)
+		}
+	}
+	return rates
+}
+
 func ticks(values ...float64) (ticks plot.ConstantTicks) {
 	for _, v := range values {
 		ticks = append(ticks, plot.Tick{Value: v, Label: strconv.FormatFloat(v, 'f', -1, 64)})
@@ -110,17 +123,14 @@ func printTable(out io.Writer, points []point) {
 		_, rate, _ := p.spread(answered)
 		fmt.Fprintf(out, "| %s | %.0f | %.0f | %.0f of %d |", p.system, p.rate, rate, p.sum(holds), len(p.runs))
 		for _, columns := range [][]int{{lookupP50}, {login, list}, {tokenList}, {create, closeOrder, update}, {signup, changeEmail}} {
-			_, median, worst := p.spread(columns...)
-			fmt.Fprintf(out, " %s (%s) |", wait(median), wait(worst))
+			fmt.Fprintf(out, " %s |", p.waits(columns...))
 		}
 		_, cpu, _ := p.spread(serverCPU)
 		fmt.Fprintf(out, " %.0f | %.0f |\n", cpu, p.sum(wrong))
 	}
 }
 
-// PrintHeadline prints the README's table. It has only rates that kept the limits in most runs: of each system those
-// that all are compared at, and its highest. A system that kept them at no rate is shown at the highest at which its
-// lookups did.
+// PrintHeadline prints the README's table. It has every rate that was run, with the median run and the worst.
 func PrintHeadline(out io.Writer, rows string) error {
 	points, err := read(rows)
 	if err != nil {
@@ -129,35 +139,21 @@ func PrintHeadline(out io.Writer, rows string) error {
 	fmt.Fprintln(out, "| | Operations a second | Lookup p99, ms | Write p99, ms | Server CPU, µs an operation |"+
 		" Runs within the limits |")
 	fmt.Fprintln(out, "|---|--:|--:|--:|--:|--:|")
-	for _, shown := range headlined {
-		for _, p := range headlinePoints(points, shown.system) {
-			_, lookups, _ := p.spread(login, list)
-			_, writes, _ := p.spread(create, closeOrder, update, signup, changeEmail)
+	for _, shown := range titled {
+		for _, p := range pointsOf(points, shown.system) {
 			_, cpu, _ := p.spread(serverCPU)
 			_, _ = message.NewPrinter(language.English).Fprintf(out, "| %s | %.0f | %s | %s | %.0f | %.0f of %d |\n",
-				shown.title, p.rate, wait(lookups), wait(writes), cpu, p.sum(holds), len(p.runs))
+				shown.title, p.rate, p.waits(login, list), p.waits(create, closeOrder, update, signup, changeEmail),
+				cpu, p.sum(holds), len(p.runs))
 		}
 	}
 	return nil
 }
 
-func headlinePoints(points []point, system string) []point {
-	own := slices.DeleteFunc(slices.Clone(points), func(p point) bool { return p.system != system })
-	slices.SortFunc(own, func(a, b point) int { return cmp.Compare(a.rate, b.rate) })
-	held := own
-	// A rate that held above one that did not was lucky, and is left out.
-	if missed := slices.IndexFunc(own, func(p point) bool { return 2*int(p.sum(holds)) <= len(p.runs) }); missed >= 0 {
-		held = own[:missed]
-	}
-	if len(held) == 0 {
-		quick := slices.DeleteFunc(own, func(p point) bool {
-			_, lookups, _ := p.spread(login, list)
-			return lookups > report.LookupLimit
-		})
-		return quick[max(0, len(quick)-1):]
-	}
-	highest := held[len(held)-1].rate
-	return slices.DeleteFunc(held, func(p point) bool { return p.rate != highest && !slices.Contains(common, p.rate) })
+// waits shows the median run, and in brackets the worst.
+func (p point) waits(columns ...int) string {
+	_, median, worst := p.spread(columns...)
+	return fmt.Sprintf("%s (%s)", wait(median), wait(worst))
 }
 
 func wait(ms float64) string {

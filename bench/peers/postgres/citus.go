@@ -28,8 +28,9 @@ plan_cache_mode = auto # A change of email has no generic plan.
 		"CREATE TABLE accounts (id bigint NOT NULL, email text CONSTRAINT by_email PRIMARY KEY, profile text) " + accountsStorage,
 		"CREATE TABLE orders (" + orderColumns + ", PRIMARY KEY (id, merchant_id)) " + ordersStorage,
 		openByMerchant,
-		"SELECT create_distributed_table('accounts', 'email', shard_count => 30)",
-		"SELECT create_distributed_table('orders', 'merchant_id', shard_count => 64)",
+		// Each connection plans for each shard, so few shards cost the least CPU (journal/speed/citus.md).
+		"SELECT create_distributed_table('accounts', 'email', shard_count => 3)",
+		"SELECT create_distributed_table('orders', 'merchant_id', shard_count => 12)",
 	},
 	// The column that a table is sharded by cannot be updated.
 	changeEmail: `WITH old AS (DELETE FROM accounts WHERE id = $1 AND email = $3 RETURNING id, profile)

@@ -38,12 +38,20 @@ func checkPromisesThroughAnUpgrade(t *testing.T, format uint32) {
 			lab.Resolve()
 		}()
 		must(t, errors.Join(os.Remove(link), os.Symlink(newProgram, link)))
-		for node := range cfg.Nodes {
-			workload.Sleep(load, eachStage)
+		upgrade := func(node int) {
 			lab.Cluster.Terminate(node)
 			must(t, lab.Cluster.Restart(node))
 		}
-		awaitFormat(t, connect(t, lab.Cluster), version.Known.Newest)
+		for node := range cfg.Nodes - 1 {
+			workload.Sleep(load, eachStage)
+			upgrade(node)
+		}
+		workload.Sleep(load, eachStage)
+		lab.NoteRise(func() {
+			upgrade(cfg.Nodes - 1)
+			awaitFormat(t, connect(t, lab.Cluster), version.Known.Newest)
+			workload.Sleep(load, eachStage) // The other nodes hear of it from the catalog.
+		})
 		workload.Sleep(load, eachStage)
 		return nil
 	}))

@@ -20,9 +20,27 @@ type absent struct{}
 
 var errInvalid = errors.New("invalid")
 
+// reading has the methods whose results depend on the data format.
+type reading history.Reading
+
+const current, earlier = reading(history.Current), reading(history.Earlier)
+
+// inSomeReading reports whether something is so in one of the ways in which a call may have been read.
+func inSomeReading(op *history.Op, such func(reading) bool) bool {
+	return slices.ContainsFunc(op.Readings(), func(how history.Reading) bool { return such(reading(how)) })
+}
+
+func mayPass(op *history.Op, c *api.Condition, r history.Record) bool {
+	return inSomeReading(op, func(how reading) bool { return how.passes(c, r) })
+}
+
+func mayFail(op *history.Op, c *api.Condition, r history.Record) bool {
+	return inSomeReading(op, func(how reading) bool { return !how.passes(c, r) })
+}
+
 // passes applies a condition or a filter.
-func passes(c *api.Condition, r history.Record) bool {
-	holds := func(term *api.Condition) bool { return passes(term, r) }
+func (how reading) passes(c *api.Condition, r history.Record) bool {
+	holds := func(term *api.Condition) bool { return how.passes(term, r) }
 	switch {
 	case c == nil:
 		return true
@@ -33,26 +51,29 @@ func passes(c *api.Condition, r history.Record) bool {
 	case c.Op == api.Condition_NOT:
 		return !holds(c.Terms[0])
 	case len(c.Operands) == 0:
-		return passesShort(c, r)
+		return how.passesShort(c, r)
 	}
 	values := make([]any, len(c.Operands))
 	for i, o := range c.Operands {
-		values[i], _ = operand(o, r)
+		values[i], _ = how.operand(o, r)
 	}
 	first := c.Operands[0]
-	if first.Op == api.Operand_OR_ELSE {
+	if first.Op == api.Operand_OR_ELSE && how == current {
 		first = first.Operands[0]
 	}
-	if first.Op == api.Operand_PATH && len(valuesAt(first.Path, r)) > 1 {
-		return all(valuesAt(first.Path, r), func(v any) bool { return test(c.Op, v, values[1:]) })
+	if first.Op == api.Operand_PATH && len(how.valuesAt(first.Path, r)) > 1 {
+		return all(how.valuesAt(first.Path, r), func(v any) bool { return test(c.Op, v, values[1:]) })
 	}
 	return test(c.Op, values[0], values[1:])
 }
 
 // passesShort applies a comparison in the short form, where an absent field counts as null.
-func passesShort(c *api.Condition, r history.Record) bool {
-	other, _ := operand(&api.Operand{Value: c.Value}, r)
-	values := valuesAt(pathOf(c.Field), r)
+func (how reading) passesShort(c *api.Condition, r history.Record) bool {
+	other, _ := how.operand(&api.Operand{Value: c.Value}, r)
+	values := how.valuesAt(pathOf(c.Field), r)
+	if how == earlier && len(r.At(c.Field)) > 0 {
+		values = r.At(c.Field)
+	}
 	if len(values) == 0 {
 		values = []any{nil}
 	}
@@ -198,8 +219,11 @@ func named(path string, r history.Record) (values []any) {
 	return values
 }
 
-func valuesAt(p *api.Path, r history.Record) []any {
+func (how reading) valuesAt(p *api.Path, r history.Record) []any {
 	values := named(p.Dotted, r)
+	if how == earlier {
+		values = r.At(p.Dotted)
+	}
 	if p.Dotted == "" {
 		values = []any{history.NewMap(r)}
 	}
@@ -212,25 +236,25 @@ func valuesAt(p *api.Path, r history.Record) []any {
 }
 
 // operand returns absent with any error.
-func operand(o *api.Operand, r history.Record) (any, error) {
+func (how reading) operand(o *api.Operand, r history.Record) (any, error) {
 	switch o.Op {
 	case api.Operand_VALUE:
 		return history.DecodeValue(o.Value), nil
 	case api.Operand_PATH:
-		values := append(valuesAt(o.Path, r), absent{})
+		values := append(how.valuesAt(o.Path, r), absent{})
 		if len(values) > 2 {
 			return absent{}, errInvalid
 		}
 		return values[0], nil
 	}
-	a, err := operand(o.Operands[0], r)
+	a, err := how.operand(o.Operands[0], r)
 	switch {
 	case err != nil, o.Op == api.Operand_OR_ELSE && a != absent{}:
 		return a, err
 	case o.Op == api.Operand_SIZE:
 		return sizeOf(a)
 	}
-	b, err := operand(o.Operands[1], r)
+	b, err := how.operand(o.Operands[1], r)
 	switch {
 	case err != nil, o.Op == api.Operand_OR_ELSE:
 		return b, err

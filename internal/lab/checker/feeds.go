@@ -92,8 +92,8 @@ func (c *checker) checkFeedOf(f *history.Feed, l *life, changes []history.Change
 	for _, version := range slices.Sorted(maps.Keys(unseen)) {
 		change := unseen[version]
 		if !slices.ContainsFunc(l.open, func(w *history.Op) bool {
-			record, takes := outcome(w, change.Old)
-			return w.Sent <= change.Received && (takes && sameRecord(record, change.Record) || change.TimeUs == 0)
+			made := func(record history.Record) bool { return sameRecord(record, change.Record) }
+			return w.Sent <= change.Received && (slices.ContainsFunc(outcomes(w, change.Old), made) || change.TimeUs == 0)
 		}) {
 			c.violateFeed(f, change, "is wrong: no write made version %d of %s, which is %v", version, l.key, change.Record)
 		}

@@ -101,10 +101,21 @@ func (x *index) value(r history.Record) string {
 	return string(out)
 }
 
-// match returns a record's entry if a search asks for it, whatever the page.
-func (x *index) match(s *history.Search, r history.Record) (entry, bool) {
+// match returns a record's entry if a query asks for it, whatever the page.
+func (x *index) match(query *history.Op, r history.Record) (entry, bool) {
+	e, ok := x.inRange(query.Search, r)
+	return e, ok && !mayFail(query, query.Search.Filter, r)
+}
+
+// mayMatch differs from match only while the data format rises, when a filter can be read in two ways.
+func (x *index) mayMatch(query *history.Op, r history.Record) (entry, bool) {
+	e, ok := x.inRange(query.Search, r)
+	return e, ok && mayPass(query, query.Search.Filter, r)
+}
+
+func (x *index) inRange(s *history.Search, r history.Record) (entry, bool) {
 	e, ok := x.entry(r, x.value(s.Match))
-	return e, ok && x.within(s.Lower, e, 1) && x.within(s.Upper, e, -1) && passes(s.Filter, r)
+	return e, ok && x.within(s.Lower, e, 1) && x.within(s.Upper, e, -1)
 }
 
 func (x *index) within(b *history.Bound, e entry, side int) bool {

@@ -32,9 +32,9 @@ func (r register) holds(w *history.Op) bool {
 }
 
 func (r register) write(w *history.Op, made history.Row) (register, bool) {
-	record, ok := outcome(w, r.Record)
+	ok := slices.ContainsFunc(outcomes(w, r.Record), func(record history.Record) bool { return maps.Equal(record, made.Record) })
 	ok = ok && (!w.ReturnOld || w.Failure == history.Unknown || maps.Equal(w.Old, r.Record))
-	return register{Row: made, turn: r.turn}, ok && r.holds(w) && made.Version > r.Version && maps.Equal(record, made.Record)
+	return register{Row: made, turn: r.turn}, ok && r.holds(w) && made.Version > r.Version
 }
 
 func (r register) read(row history.Row) (register, bool) {
@@ -43,8 +43,8 @@ func (r register) read(row history.Row) (register, bool) {
 }
 
 // maybe lets an open write take effect. One that never did goes last.
-func (r register) maybe(w *history.Op) (register, bool) {
-	if record, ok := outcome(w, r.Record); ok && r.holds(w) {
+func (r register) maybe(w *history.Op, how reading) (register, bool) {
+	if record, ok := how.outcome(w, r.Record); ok && r.holds(w) {
 		r.Record, r.unseen = record, true
 	}
 	return r, true
@@ -149,20 +149,20 @@ func otherSteps(l *life) []step[register] {
 	}
 	for _, w := range l.passed {
 		holds := func(r register) (register, bool) {
-			return r, r.holds(w) && (!w.IfAbsent || r.Record == nil) && passes(w.Condition, r.Record)
+			return r, r.holds(w) && (!w.IfAbsent || r.Record == nil) && mayPass(w, w.Condition, r.Record)
 		}
 		steps = append(steps, change(w.Sent, w.Done, holds, "passes a check", w))
 	}
 	for _, w := range l.refused {
 		switch w.Failure {
 		case history.NotFound:
-			if w.Upsert || !passes(w.Condition, nil) {
+			if w.Upsert || !mayPass(w, w.Condition, nil) {
 				steps = append(steps, observation(w, "cannot be not found", func(register) bool { return false }))
 			}
 			absent(w)
 		case history.ConditionFailed:
 			fails := func(r register) (register, bool) {
-				failed := !r.holds(w) || (w.IfAbsent && r.Record != nil) || !passes(w.Condition, r.Record)
+				failed := !r.holds(w) || (w.IfAbsent && r.Record != nil) || mayFail(w, w.Condition, r.Record)
 				return r, failed && (!w.ReturnOnFailure || maps.Equal(w.Old, r.Record))
 			}
 			steps = append(steps, change(w.Sent, w.Done, fails, "fails a condition", w))
@@ -174,7 +174,9 @@ func otherSteps(l *life) []step[register] {
 func openSteps(l *life) []step[register] {
 	var steps []step[register]
 	for _, w := range l.open {
-		steps = append(steps, change(w.Sent, never, func(r register) (register, bool) { return r.maybe(w) }, "may be written", w))
+		for _, how := range w.Readings() {
+			steps = append(steps, change(w.Sent, never, func(r register) (register, bool) { return r.maybe(w, reading(how)) }, "may be written", w))
+		}
 		if l.table.Expiry != nil {
 			steps = append(steps, l.table.expiryBefore(w))
 		}

@@ -106,9 +106,9 @@ func (t *table) add(op *history.Op) {
 
 // outcome is the record that a write leaves if it takes effect. Only a put
 // or an upsert takes effect on an absent record.
-func outcome(write *history.Op, old history.Record) (history.Record, bool) {
+func (how reading) outcome(write *history.Op, old history.Record) (history.Record, bool) {
 	switch {
-	case write.IfAbsent && old != nil, !passes(write.Condition, old):
+	case write.IfAbsent && old != nil, !how.passes(write.Condition, old):
 		return nil, false
 	case write.Kind == history.KindPut:
 		return write.Fields, true
@@ -117,8 +117,18 @@ func outcome(write *history.Op, old history.Record) (history.Record, bool) {
 	case old == nil:
 		old = write.Key
 	}
-	record, err := updated(write, old)
+	record, err := how.updated(write, old)
 	return record, err == nil
+}
+
+// outcomes returns the records that a write may leave if it takes effect. There are two only while the data format rises.
+func outcomes(write *history.Op, old history.Record) (records []history.Record) {
+	for _, how := range write.Readings() {
+		if r, ok := reading(how).outcome(write, old); ok {
+			records = append(records, r)
+		}
+	}
+	return records
 }
 
 // content is the same for the tries of one write. A different write under the same
@@ -317,17 +327,19 @@ func (l *life) unseen(s *state, to time.Duration) []history.Record {
 			if w.Sent > min(to, s.until) || (w.IfVersion != nil && (i > 0 || *w.IfVersion != s.Version)) || slices.Contains(took[i], n) {
 				continue
 			}
-			r, ok := outcome(w, records[i])
-			id, spent := r.String(), took[i]
+			spent := took[i]
 			if len(w.Actions) > 0 {
 				spent = slices.Sorted(slices.Values(append(slices.Clip(spent), n)))
 			}
-			if len(spent) > 0 {
-				id += fmt.Sprint(spent)
-			}
-			if ok && !known[id] {
-				known[id] = true
-				records, took = append(records, r), append(took, spent)
+			for _, r := range outcomes(w, records[i]) {
+				id := r.String()
+				if len(spent) > 0 {
+					id += fmt.Sprint(spent)
+				}
+				if !known[id] {
+					known[id] = true
+					records, took = append(records, r), append(took, spent)
+				}
 			}
 		}
 	}

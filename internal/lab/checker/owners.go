@@ -108,7 +108,7 @@ func (c *checker) addLookups(us *uniques, x *index) {
 		var found []string
 		for _, row := range q.Rows {
 			found = append(found, x.table.life(row.Record).key)
-			if _, ok := x.match(q.Search, row.Record); !ok {
+			if _, ok := x.mayMatch(q, row.Record); !ok {
 				c.violate(x.blame(P4), q, "the lookup returned a record that does not match")
 			}
 		}
@@ -124,11 +124,7 @@ func (c *checker) addLookups(us *uniques, x *index) {
 // name it, so where several may have been taken, that is enough.
 func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 	var wanted, taken []*unique
-	l.may(w.Sent, w.Done, func(old history.Record) bool {
-		record, _ := outcome(w, old)
-		if w.Kind == history.KindPut {
-			record = w.Fields // A duplicate may be found before a condition fails.
-		}
+	want := func(record history.Record) {
 		for _, x := range c.indexes {
 			exists := x.table == t && x.created <= w.Done && w.Sent <= x.gone
 			for _, variant := range x.held(record) {
@@ -136,6 +132,15 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 					wanted = append(wanted, us.of(x, variant))
 				}
 			}
+		}
+	}
+	l.may(w.Sent, w.Done, func(old history.Record) bool {
+		records := outcomes(w, old)
+		if w.Kind == history.KindPut {
+			records = []history.Record{w.Fields} // A duplicate may be found before a condition fails.
+		}
+		for _, record := range records {
+			want(record)
 		}
 		return false
 	})
@@ -212,8 +217,8 @@ func (u *unique) openSteps(l *life) []step[owners] {
 	for _, w := range l.open {
 		for _, holds := range []bool{true, false} {
 			possible := l.may(w.Sent, never, func(old history.Record) bool {
-				record, ok := outcome(w, old)
-				return ok && u.heldBy(record) == holds && u.heldBy(old) != holds
+				does := func(record history.Record) bool { return u.heldBy(record) == holds }
+				return !does(old) && slices.ContainsFunc(outcomes(w, old), does)
 			})
 			take := u.withExpiry(change(w.Sent, never, func(o owners) (owners, bool) { return o.set(l.key, holds) }, "", w))
 			apply := func(o owners) (owners, bool) {

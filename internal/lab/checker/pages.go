@@ -207,7 +207,7 @@ func (p *page) checkRows() {
 	for _, row := range p.Rows {
 		l, position := p.x.table.life(row.Record), encode(row.Record, p.x.order)
 		matches := func(r history.Record) bool {
-			e, ok := p.x.match(p.Search, r)
+			e, ok := p.x.mayMatch(p.Op, r)
 			return ok && e.position == position
 		}
 		if !l.may(p.Sent, p.Done, matches) || (p.Search.Full && !matches(row.Record)) {
@@ -256,7 +256,7 @@ func (p *page) checkComplete(stays []*stay) {
 			continue
 		}
 		stood := func(r history.Record) bool { e, ok := p.x.entry(r, s.value); return ok && e == s.entry }
-		matches := func(r history.Record) bool { _, ok := p.x.match(p.Search, r); return ok }
+		matches := func(r history.Record) bool { _, ok := p.x.match(p.Op, r); return ok }
 		if s.life.must(p.Sent, p.Done, matches) && s.life.must(since, p.Done, stood) {
 			p.c.violate(promise, p.Op, "the page lacks %s, which has had its place in it since before %s%s",
 				s.life.key, seconds(since-p.c.Start), p.c.timeline(s.life, since, p.Done))
@@ -267,7 +267,7 @@ func (p *page) checkComplete(stays []*stay) {
 // checkMoved judges the absence of a record that once had a place in the page, and reports whether that is wrong.
 func (p *page) checkMoved(s *stay) bool {
 	belongs := func(r history.Record) bool {
-		e, ok := p.x.match(p.Search, r)
+		e, ok := p.x.match(p.Op, r)
 		return ok && p.covers(e.position) && !p.nearCursor(e.position)
 	}
 	wrong := s.life.must(p.since, p.Done, belongs)
@@ -281,7 +281,7 @@ func (p *page) checkMoved(s *stay) bool {
 // checkTokens is P3.
 func (p *page) checkTokens() {
 	outside := func(r history.Record) bool {
-		e, ok := p.x.match(p.Search, r)
+		e, ok := p.x.match(p.Op, r)
 		return !ok || !p.covers(e.position) || p.nearCursor(e.position)
 	}
 	var writes []tokenWrite

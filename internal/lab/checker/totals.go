@@ -78,7 +78,7 @@ func (c *checker) maySumTwoValues(x *index, op *history.Op) (may bool) {
 }
 
 func (t *total) matches(r history.Record) bool {
-	_, ok := t.x.match(t.Search, r)
+	_, ok := t.x.match(t.Op, r)
 	return ok
 }
 

@@ -14,6 +14,11 @@ import (
 
 // The store's evaluator and the checker's share no code. This compares them far more often than a simulation can.
 func TestTheStoreEvaluatesTreesAsTheCheckerDoes(t *testing.T) {
+	t.Run("at the newest format", func(t *testing.T) { compareEvaluators(t, expr.Evaluator{}, current) })
+	t.Run("at format 5", func(t *testing.T) { compareEvaluators(t, expr.Evaluator{Format: 5}, earlier) })
+}
+
+func compareEvaluators(t *testing.T, fresh expr.Evaluator, how reading) {
 	counts := map[string]int{}
 	for seed := range uint64(150) {
 		rng := rand.New(rand.NewPCG(seed, 1))
@@ -26,9 +31,9 @@ func TestTheStoreEvaluatesTreesAsTheCheckerDoes(t *testing.T) {
 			if _, err := schema.WriteKey(&api.Table{Key: table.Key}, req); err != nil {
 				t.Fatalf("seed %d: %s: %v", seed, describeTrees(op), err)
 			}
-			var e expr.Evaluator
+			e := fresh
 			holds, err := e.Holds(req.Condition, doc)
-			if err != nil || holds != passes(req.Condition, old) {
+			if err != nil || holds != how.passes(req.Condition, old) {
 				t.Fatalf("seed %d: %s of %s is %t (%v)", seed, history.Describe(req.Condition), old, holds, err)
 			}
 			if !holds {
@@ -41,7 +46,7 @@ func TestTheStoreEvaluatesTreesAsTheCheckerDoes(t *testing.T) {
 				continue
 			}
 			got, err := e.Update(doc, req)
-			want, refusal := updated(op, old)
+			want, refusal := how.updated(op, old)
 			if (err == nil) != (refusal == nil) || !maps.Equal(history.Decode(got), want) {
 				t.Fatalf("seed %d: %s, %s and remove %q made of\n%s\n%s (%v), and not\n%s", seed, describeTrees(op), op.Fields, op.Remove, old, got, err, want)
 			}

@@ -74,7 +74,9 @@ func (c *checker) checkInvalid() {
 		}
 		for _, l := range t.lives {
 			for _, w := range l.refused {
-				refusable := func(old history.Record) bool { return c.mayRefuse(t, w, old) }
+				refusable := func(old history.Record) bool {
+					return inSomeReading(w, func(how reading) bool { return c.mayRefuse(t, w, old, how) })
+				}
 				if w.Failure == history.Invalid && !c.sharesID(w) && !l.may(w.Sent, w.Done, refusable) {
 					c.violate(Contract, w, "a valid write must not get this error%s", c.timeline(l, w.Sent, w.Done))
 				}
@@ -89,10 +91,10 @@ func (c *checker) checkInvalid() {
 	}
 }
 
-func (c *checker) mayRefuse(t *table, w *history.Op, old history.Record) bool {
-	record, ok := outcome(w, old)
+func (c *checker) mayRefuse(t *table, w *history.Op, old history.Record, how reading) bool {
+	record, ok := how.outcome(w, old)
 	refuses := func(x *index) bool { return x.table == t && w.Sent <= x.gone && x.mayBeUnindexable(record) }
-	fails := (!ok || setsOnePathTwice(w)) && w.Kind == history.KindUpdate && (old != nil || w.Upsert) && (old == nil || !w.IfAbsent) && passes(w.Condition, old)
+	fails := (!ok || setsOnePathTwice(w)) && w.Kind == history.KindUpdate && (old != nil || w.Upsert) && (old == nil || !w.IfAbsent) && how.passes(w.Condition, old)
 	return fails || slices.ContainsFunc(c.indexes, refuses)
 }
 

@@ -21,7 +21,7 @@ type spot struct {
 func (s spot) then(step, value any) spot { return spot{append(slices.Clip(s.steps), step), value} }
 
 // updated returns what an update makes of a record, or an error if the store must refuse it as invalid.
-func updated(w *history.Op, old history.Record) (history.Record, error) {
+func (how reading) updated(w *history.Op, old history.Record) (history.Record, error) {
 	dotted := func(name string) bool { return pathNamed(name, old).Dotted != "" }
 	if len(w.Actions) == 0 && !slices.ContainsFunc(slices.AppendSeq(slices.Clone(w.Remove), maps.Keys(w.Fields)), dotted) {
 		r := maps.Clone(old)
@@ -38,7 +38,7 @@ func updated(w *history.Op, old history.Record) (history.Record, error) {
 	}
 	var changes []spot
 	for _, a := range actions {
-		spots, err := changesOf(a, old)
+		spots, err := how.changesOf(a, old)
 		if err != nil {
 			return nil, err
 		}
@@ -71,11 +71,11 @@ func pathNamed(name string, old history.Record) *api.Path {
 	return &api.Path{Steps: []*api.Step{{Name: name}}}
 }
 
-func changesOf(a *api.Action, old history.Record) ([]spot, error) {
+func (how reading) changesOf(a *api.Action, old history.Record) ([]spot, error) {
 	spots, err := spotsOf(a, old)
 	var given any = absent{}
 	if err == nil && a.Op != api.Action_REMOVE {
-		if given, err = operand(a.Operand, old); given == (absent{}) {
+		if given, err = how.operand(a.Operand, old); given == (absent{}) {
 			err = errInvalid
 		}
 	}

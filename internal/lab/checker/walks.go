@@ -61,7 +61,7 @@ func (p *page) checkWalk(moves []move) {
 	for first.previous != nil {
 		first, since = first.previous, min(since, first.previous.since)
 	}
-	matches := func(r history.Record) bool { _, ok := p.x.match(p.Search, r); return ok }
+	matches := func(r history.Record) bool { _, ok := p.x.match(p.Op, r); return ok }
 	var judged []*life
 	for _, m := range moves {
 		if m.latest < since || m.earliest > p.Done || slices.Contains(judged, m.life) {

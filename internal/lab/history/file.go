@@ -18,6 +18,7 @@ type line struct {
 	Op    *Op    `json:"op,omitempty"`
 	Event *Event `json:"event,omitempty"`
 	Feed  *Feed  `json:"feed,omitempty"`
+	Rise  *Rise  `json:"rise,omitempty"`
 
 	FailedBuild *FailedBuild `json:"failed_build,omitempty"`
 	// End holds the format, and says that no call is still open. Without it a
@@ -51,6 +52,9 @@ func (r *Recorder) Event(e Event) { r.write(line{Event: &e}) }
 // Feed records all that a reader has got.
 func (r *Recorder) Feed(f *Feed) { r.write(line{Feed: f}) }
 
+// Rise records when the data format rose.
+func (r *Recorder) Rise(rise Rise) { r.write(line{Rise: &rise}) }
+
 // FailedBuild records why a build failed.
 func (r *Recorder) FailedBuild(f FailedBuild) { r.write(line{FailedBuild: &f}) }
 
@@ -77,6 +81,7 @@ func (r *Recorder) write(l line) {
 // Read reads what a Recorder saved.
 func Read(r io.Reader) (*History, error) {
 	h := &History{}
+	var rise *Rise
 	d := json.NewDecoder(r)
 	for n := 1; ; n++ {
 		var l line
@@ -97,7 +102,12 @@ func Read(r io.Reader) (*History, error) {
 			h.Indexes = append(h.Indexes, *l.Index)
 		case l.FailedBuild != nil:
 			h.FailedBuilds = append(h.FailedBuilds, *l.FailedBuild)
+		case l.Rise != nil:
+			rise = l.Rise
 		case l.End == format:
+			for _, op := range h.Ops {
+				op.rise = rise
+			}
 			return h, nil
 		default:
 			return nil, fmt.Errorf("line %d is not of format %d", n, format)

@@ -106,6 +106,9 @@ type Op struct {
 	Sums  []string `json:"sums,omitempty"`
 	// Restored says that a scan is of a backup's cut, which has all of a transaction or none.
 	Restored bool `json:"restored,omitempty"`
+
+	// rise is that of the call's history, if it has one.
+	rise *Rise
 }
 
 // Search is what a query asked of its index.

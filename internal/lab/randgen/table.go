@@ -32,12 +32,9 @@ var (
 // Table is a table's definition, and the values that its records are drawn from.
 type Table struct {
 	*api.CreateTable
-	Rich bool
-	// Upgrading leaves out what data format 6 reads otherwise than those before it, since a history does not say
-	// at which format a call was served: a dotted path through a list, and a field whose name has brackets.
-	Upgrading bool
-	keys      []record
-	pools     map[string][]spellings // by path, the key's fields included
+	Rich  bool
+	keys  []record
+	pools map[string][]spellings // by path, the key's fields included
 	// So many values in a hundred at each path are a list or a map, or are reached in an odd way.
 	oddness map[string]int
 }
@@ -115,9 +112,6 @@ func (t *Table) fields(rng *rand.Rand) record {
 			r[path] = t.value(rng, path)
 		default:
 			r[outer] = oneOf(rng, v, oneOf(rng, compounds...))
-			if _, isList := r[outer].(history.List); isList && t.Upgrading {
-				r[outer] = v
-			}
 		}
 	}
 	if t.Rich {

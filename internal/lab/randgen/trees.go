@@ -26,9 +26,6 @@ var (
 // path draws one in either spelling, which may go on into a list.
 func (t *Table) path(rng *rand.Rand) *api.Path {
 	p := &api.Path{Dotted: oneOf(rng, slices.Concat(paths, []string{"p", "p.q", counter, tags, log, log, log + ".x"})...)}
-	if t.Upgrading && p.Dotted == log+".x" {
-		p.Dotted = log
-	}
 	intoList := p.Dotted == log && chance(rng, 60) || chance(rng, 3)
 	if chance(rng, 30) {
 		for name := range strings.SplitSeq(p.Dotted, ".") {
@@ -80,7 +77,7 @@ func (t *Table) Condition(rng *rand.Rand, depth int) *api.Condition {
 		}
 		return c
 	}
-	if c.Op <= api.Condition_GE && !t.Upgrading && chance(rng, 25) {
+	if c.Op <= api.Condition_GE && chance(rng, 25) {
 		c.Field, c.Value = oneOf(rng, oneOf(rng, paths...), firstOfLog, log+"[1].x", log+".x"), history.EncodeValue(t.scalar(rng))
 		return c
 	}
@@ -93,7 +90,7 @@ func (t *Table) Condition(rng *rand.Rand, depth int) *api.Condition {
 	}
 	if add(&api.Operand{Op: api.Operand_PATH, Path: t.path(rng)}); chance(rng, 15) {
 		c.Operands[0] = call(api.Operand_SIZE, c.Operands[0])
-	} else if !t.Upgrading && chance(rng, 15) {
+	} else if chance(rng, 15) {
 		c.Operands[0] = call(api.Operand_OR_ELSE, c.Operands[0], history.Literal(nil))
 	}
 	switch c.Op {
@@ -117,7 +114,7 @@ func (t *Table) Condition(rng *rand.Rand, depth int) *api.Condition {
 // Actions draws some that are valid in themselves. They may fail on a record, or overlap.
 func (t *Table) Actions(rng *rand.Rand) (actions []*api.Action) {
 	add := func(percent int, op api.Action_Op, path *api.Path, o *api.Operand) {
-		if chance(rng, percent) && (!t.Upgrading || op != api.Action_SET || !leadsToOthers(path)) {
+		if chance(rng, percent) {
 			actions = append(actions, &api.Action{Op: op, Path: path, Operand: o})
 		}
 	}
@@ -131,16 +128,6 @@ func (t *Table) Actions(rng *rand.Rand) (actions []*api.Action) {
 		add(15, api.Action_REMOVE, t.path(rng), nil)
 	}
 	return actions
-}
-
-// leadsToOthers reports whether the path is one that dotted paths go through.
-func leadsToOthers(p *api.Path) bool {
-	dotted := p.Dotted
-	for _, step := range p.Steps {
-		dotted += "." + step.Name
-	}
-	dotted = strings.TrimPrefix(dotted, ".")
-	return dotted == "p" || dotted == "p.q"
 }
 
 // RichWrite draws a write as Write does, with any of conditions, actions, upsert and the old record.

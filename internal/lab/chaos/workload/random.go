@@ -52,7 +52,6 @@ func (w *Workload) drawRandomTables() {
 			draw = randgen.NewRichTable
 		}
 		t.Table = draw(t.builder.rng, fmt.Sprintf("random%d_%d", n, w.Seed))
-		t.Upgrading = w.Upgrading
 		for i := range uint64(randomClients) {
 			t.clients = append(t.clients, newWorker(i))
 		}

@@ -144,6 +144,13 @@ func (w *Workload) Caller(name string) *Caller {
 	return &Caller{Name: fmt.Sprintf("c%d.%s", w.Part, name), Store: w.Admin(), Timeout: 30 * time.Second, Now: w.now, Record: w.recorder.Op}
 }
 
+// NoteRise runs a function during which the cluster goes to data format 6, and records that time.
+func (w *Workload) NoteRise(rise func()) {
+	from := w.now()
+	rise()
+	w.recorder.Rise(history.Rise{From: from, To: w.now()})
+}
+
 // Note adds a line to the timeline.
 func (w *Workload) Note(format string, args ...any) {
 	w.recorder.Event(history.Event{At: w.now(), Text: fmt.Sprintf(format, args...)})

@@ -6,12 +6,12 @@
  * each sector of a frame and its copy old or new. While the node is down, damage may take frames off the end, and spoil
  * any slots and copies.
  *
- * A start that raises no alarm has every confirmed frame. And power cuts alone raise none, unless one spoils a slot
- * before the log has gone on from a cut in a frame with a copy.
+ * A start that raises no alarm has every confirmed frame. And power cuts alone raise none.
  *
  *   -DNO_TURNS      one slot takes every record;
  *   -DNO_BEYOND     a bad slot always passes for a torn one;
  *   -DNO_AMENDING   a frame's start is not recorded first;
+ *   -DNO_SPARING    it is, even where the older slot has it, beside a torn copy;
  *   -DNO_COPY       a record without a copy is written together with its frame;
  *   -DNO_SECTOR_SUMS  a spoiled copy passes for a torn one.
  */
@@ -22,7 +22,7 @@ mtype = { none, whole, torn, spoiled };
 byte slot[2], length = 1, confirmed; /* The segment's header counts as the first frame. */
 mtype copy[2] = none;
 bit latest;
-bool damaged, cutTogether;
+bool damaged;
 
 #ifdef NO_SECTOR_SUMS
 #define looksTorn(i) (copy[i] == torn || copy[i] == spoiled)
@@ -41,7 +41,7 @@ inline put(value) {
   if
   :: slot[latest] = value; copy[latest] = none
   :: slot[latest] = value; copy[latest] = none; goto down
-  :: slot[latest] = BAD; damaged = damaged || cutTogether; goto down
+  :: slot[latest] = BAD; goto down
   :: goto down
   fi
 }
@@ -56,7 +56,6 @@ inline writeTogether() {
      :: slot[latest] = length + 1; copy[latest] = COPIED(whole)
      fi;
      if :: length++ :: skip fi;
-     cutTogether = true;
      goto down
   fi
 }
@@ -83,9 +82,16 @@ down:
   if
   :: alarm
   :: else ->
-#ifndef NO_AMENDING
-     put(length);
+     if
+#ifndef NO_SPARING
+     :: copy[latest] == torn && slot[latest] == length + 1 && slot[1 - latest] == length -> latest = 1 - latest
 #endif
+     :: else ->
+#ifndef NO_AMENDING
+        put(length);
+#endif
+        skip
+     fi;
      do
      :: length < FRAMES ->
 #ifndef NO_TURNS
@@ -95,7 +101,7 @@ down:
         :: length++; put(length)
         :: writeTogether()
         fi;
-        confirmed = length; cutTogether = false
+        confirmed = length
      :: goto down
      od
   fi

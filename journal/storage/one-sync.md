@@ -40,7 +40,8 @@ of `log.end`, so they do it no harm. Two things were missing. A deadline's check
 And each segment gets the reserved block which that release looks for. Where that cannot be made, as on ZFS, the node renews at every commit, as that release does.
 
 **Tests.** `model/log_end.pml` breaks without the copy, and without the sectors' checksums. It also showed us a false alarm that we had not thought of: a cut in a frame, and then one that
-spoils the slot which the next start rewrites. That too needs a sector of garbage. Two tests try every set of a commit's sectors, left old or spoiled, and each has a planted bug.
+spoils the slot which the next start rewrites. That too needs a sector of garbage. We first excused it in the model, and later mended it: beside a torn copy the other slot already has the
+log's end, so a start now rewrites neither (`recordStart`), and the model again forbids every alarm after power cuts alone. Two tests try every set of a commit's sectors, left old or spoiled, and each has a planted bug.
 Four older tests spoil the last frame and want that reported. A start would now mend it, so they spoil the copy too.
 
 ## What it gave

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -86,6 +87,33 @@ func TestAPowerCutThatKeepsAnySectorsOfAFrameAndItsCopyIsNoDamage(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestASecondPowerCutThatSpoilsTheSlotBeingWrittenIsNoDamage(t *testing.T) {
+	t.Parallel()
+	f := writeOneFrame(t, 6)
+	f.each(t, func(old, written []byte) { copy(written, old) }, func(cfg Config, lost int) {
+		cut := cfg
+		cut.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && op.Path == endPath {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		s := mustOpen(t, cut)
+		l := s.NewWriter().Create(2)
+		l.Summarize()
+		l.writer.Submit(nil)
+		if _, err := s.Sync(); !errors.Is(err, errorfs.ErrInjected) {
+			t.Fatalf("the end file was not written: %v", err)
+		}
+		b := readFile(t, cfg.FS, endPath)
+		clear(b[s.end.latest*slotBytes:][:sectorBytes])
+		writeFile(t, cfg.FS, endPath, b)
+		if s := mustOpen(t, cfg); isSuspect(s) {
+			t.Fatalf("without sectors %b, two power cuts pass for damage: %v", lost, s.Damage())
+		}
+	})
 }
 
 func TestAConfirmedFrameIsMendedFromItsCopyOrReportedWhicheverSectorsRot(t *testing.T) {

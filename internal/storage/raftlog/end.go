@@ -64,6 +64,8 @@ type recordedEnd struct {
 	copies map[position][]byte
 	// latest is the slot that may have been written last: a bad one, or else the furthest.
 	latest int
+	// beforeTorn, unless 0, is the start of the frame whose copy is torn in the latest slot. The other slot has it.
+	beforeTorn position
 }
 
 // leavesDoubt reports whether a bad slot may have had a later end than the one that was found.
@@ -78,6 +80,7 @@ func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
 		return r, err
 	}
 	r.copies = map[position][]byte{}
+	var ends, tornStarts [2]position
 	for i := range 2 {
 		slot := b[i*slotBytes:][:slotBytes]
 		if !isSealed(slot[:extentBytes], owner) {
@@ -85,6 +88,7 @@ func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
 			continue
 		}
 		e := extent{position(le.Uint64(slot)), int(le.Uint32(slot[8:]))}
+		ends[i] = e.durable
 		if !e.shortOf(r.extent) {
 			r.extent, r.deadline, r.latest = e, decodeDeadline(slot[extentBytes:deadlineEnd], headSeed(slot)), i
 		}
@@ -93,7 +97,7 @@ func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
 			if isWhole(frame, start, owner) {
 				r.copies[start] = frame
 			} else {
-				e.durable = start
+				e.durable, tornStarts[i] = start, start
 			}
 		}
 		if !e.shortOf(r.confirmed) {
@@ -104,6 +108,8 @@ func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
 		r.badSlots = 0
 	} else if r.badSlots > 0 {
 		r.latest = 1 - r.latest
+	} else if tornStarts[r.latest] == ends[1-r.latest] {
+		r.beforeTorn = tornStarts[r.latest]
 	}
 	return r, nil
 }
@@ -119,6 +125,8 @@ type endFile struct {
 	// latest is the slot that was written last. Recorded is what this process has put there, if anything.
 	latest   int
 	recorded extent
+	// beforeTorn is as it was found.
+	beforeTorn position
 	// blanked says of each slot whether this process has sealed all its sectors, so that it can take a copy.
 	blanked [2]bool
 	buffer  []byte
@@ -131,7 +139,7 @@ func (f *endFile) open(d directory) (recordedEnd, error) {
 		return recordedEnd{}, err
 	}
 	r, err := readEnd(file, f.owner)
-	f.file, f.latest, f.buffer = file, r.latest, make([]byte, slotBytes)
+	f.file, f.latest, f.beforeTorn, f.buffer = file, r.latest, r.beforeTorn, make([]byte, slotBytes)
 	if f.oneSlot() {
 		r.badSlots = 0
 	}
@@ -144,6 +152,16 @@ func (f *endFile) clear() error {
 		return err
 	}
 	return f.record(extent{})
+}
+
+// recordStart has the latest slot say where the next frame starts. If the slot beside a torn copy says so already, that becomes
+// the latest. To write the same into both would let a second power cut leave a bad slot and a log that ends at the other.
+func (f *endFile) recordStart(e extent) error {
+	if e.durable != f.beforeTorn {
+		return f.amend(e)
+	}
+	f.latest, f.recorded = 1-f.latest, e
+	return nil
 }
 
 // record durably replaces the older slot.

@@ -289,7 +289,7 @@ func (s *Store) write(f *frame) (err error) {
 	}
 	// This is so for the first frame of a segment, and of a process, which may have found a slot that was never synced.
 	if s.end.recorded.durable != f.start {
-		if err := s.end.amend(extent{f.start, s.syncer.active.size}); err != nil {
+		if err := s.end.recordStart(extent{f.start, s.syncer.active.size}); err != nil {
 			return err
 		}
 	}

@@ -85,3 +85,27 @@ func BenchmarkCheckPage(b *testing.B) {
 		o.CheckPage(Listing{Query: quillmart.Query{Merchant: merchant}, Sent: at(60_000), Replied: at(60_001)}, &page)
 	}
 }
+
+func TestAPageThatLacksAnyLoadedOrderIsWrongHoweverFewAreTracked(t *testing.T) {
+	data := quillmart.NewData(quillmart.Size{Accounts: 1, Merchants: 1, Orders: 400}, 1)
+	var open []quillmart.Order
+	for id := data.Orders; id > 0; id-- {
+		if order := data.Order(id); order.Open {
+			open = append(open, order)
+		}
+	}
+	for _, tracked := range []int64{2, 40, 1000} {
+		o := New(data, quillmart.Whole)
+		o.Settle(tracked)
+		for _, order := range slices.Backward(open) {
+			o.HasOrder(order)
+		}
+		for lacking := range quillmart.PageRows + 1 {
+			page := quillmart.Page{Rows: slices.Delete(slices.Clone(open), lacking, lacking+1)[:quillmart.PageRows]}
+			o.CheckPage(Listing{Query: quillmart.Query{Merchant: merchant}, Sent: at(0), Replied: at(5)}, &page)
+			if counts, examples := o.TakeWrong(); (counts[OpenMissing] == 1) != (lacking < quillmart.PageRows) || len(counts) > 1 {
+				t.Errorf("with %d tracked, a page without row %d gives %q", tracked, lacking, examples)
+			}
+		}
+	}
+}

@@ -43,6 +43,8 @@ type book struct {
 	unsure    map[int64]bool
 	// So many orders are settled, and all have lower ids than settledBefore (settled.go).
 	settled, settledBefore int64
+	// firstSettled has the ids of the newest of them, as many as a page can reach, in a page's order.
+	firstSettled []int64
 }
 
 func (b *book) noteUnsure(id int64) {

@@ -63,9 +63,9 @@ func (o *Oracle) CheckPage(l Listing, page *quillmart.Page) {
 	}
 	if len(page.Rows) < quillmart.PageRows {
 		checkAbsent(0)
-		if settled < b.settled && l.Until == 0 && o.loadedBy < due {
-			o.Wrong(OpenMissing, "a last page of merchant %d has %d of its %d settled orders", l.Merchant, settled, b.settled)
-		}
+	}
+	if b.settled > 0 && o.loadedBy < due {
+		o.checkSettled(l, page.Rows, settled)
 	}
 }
 

@@ -28,8 +28,8 @@ type savedAccount struct {
 }
 
 type savedBook struct {
-	Open, Unsure           []int64
-	Settled, SettledBefore int64
+	Open, Unsure, FirstSettled []int64
+	Settled, SettledBefore     int64
 }
 
 // Save writes what the oracle knows of the store. Call it while nothing runs.
@@ -44,7 +44,7 @@ func (o *Oracle) Save(w io.Writer) error {
 	err := out.Encode(head)
 	for merchant := int64(1); merchant <= o.data.Merchants && err == nil; merchant++ {
 		b := &o.books[merchant]
-		err = out.Encode(savedBook{o.OpenOrders(merchant), o.UnsureOrders(merchant), b.settled, b.settledBefore})
+		err = out.Encode(savedBook{o.OpenOrders(merchant), o.UnsureOrders(merchant), b.firstSettled, b.settled, b.settledBefore})
 	}
 	return err
 }
@@ -71,6 +71,7 @@ func (o *Oracle) Recall(r io.Reader) error {
 		}
 		b := &o.books[merchant]
 		b.settled, b.settledBefore, b.entries = saved.Settled, saved.SettledBefore, make([]entry, len(saved.Open))
+		b.firstSettled = saved.FirstSettled
 		for i, id := range saved.Open {
 			b.entries[i] = entry{id: id, opened: longAgo, closing: never, closed: never}
 		}

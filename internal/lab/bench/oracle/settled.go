@@ -1,10 +1,15 @@
 package oracle
 
-import "github.com/ledgerline/ledgerline/internal/lab/quillmart"
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+)
 
 // A book takes 40 bytes for each open order, which is too much for a billion. So beyond a bound an oracle keeps only the
 // oldest loaded orders, which closes take, and each merchant's newest, which pages show. Those in between are settled:
-// nobody closes them, so the seed tells all about one that is listed, and a count tells whether any is missing.
+// nobody closes them, so the seed tells all about one that is listed, and a count tells the audit whether any is missing.
+// A page can reach only the newest of them, whose ids are kept too.
 
 // Settle bounds the loaded open orders in the books to about so many, or to one more for each merchant. Call it before HasOrder.
 func (o *Oracle) Settle(most int64) {
@@ -20,7 +25,10 @@ func (o *Oracle) Settle(most int64) {
 			kept[order.Merchant]++
 			o.books[order.Merchant].settledBefore = id
 		default:
-			o.books[order.Merchant].settled++
+			b := &o.books[order.Merchant]
+			if b.settled++; b.settled <= quillmart.PageRows {
+				b.firstSettled = append(b.firstSettled, id)
+			}
 		}
 	}
 }
@@ -35,6 +43,25 @@ func (o *Oracle) IsSettled(merchant, id int64) bool {
 	}
 	order := o.data.Order(id)
 	return order.Open && order.Merchant == merchant
+}
+
+// checkSettled demands the settled orders that lie above the end of a page, which has so many.
+func (o *Oracle) checkSettled(l Listing, rows []quillmart.Order, listed int64) {
+	b := &o.books[l.Merchant]
+	if l.Until != 0 && quillmart.LastOrderBy(l.Until) < b.settledBefore {
+		return // No load asks for such a page, since those that have a bound follow a write.
+	}
+	var end int64
+	if len(rows) == quillmart.PageRows {
+		end = rows[len(rows)-1].ID
+	}
+	due := int64(len(b.firstSettled))
+	if beyond := slices.IndexFunc(b.firstSettled, func(id int64) bool { return id < end }); beyond >= 0 {
+		due = int64(beyond)
+	}
+	if listed < due || due > 0 && listed == quillmart.PageRows && end != b.firstSettled[due-1] {
+		o.Wrong(OpenMissing, "a page of merchant %d lacks one of the %d settled orders from %d on", l.Merchant, due, b.firstSettled[0])
+	}
 }
 
 // SettledOf returns how many a merchant has.

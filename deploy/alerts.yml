@@ -210,7 +210,7 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "The backup {{ $labels.to }} has no moment of the last 26 hours."
+          summary: "{{ with $labels.to }}The backup {{ . }} has no{{ else }}No backup has a{{ end }} moment of the last 26 hours."
           runbook: The backup is stale
 
       - alert: LedgerlineStandbyBehind

@@ -13,7 +13,7 @@ builds:
     goos: [linux]
     goarch: [amd64, arm64]
     flags: [-trimpath, -buildvcs=true]
-    # The symbols stay, for profiles. The go command itself records the version and the commit.
+    # The symbols stay, for profiles. The go command itself records the commit.
     ldflags: [-w]
     mod_timestamp: "{{ .CommitTimestamp }}"
 
@@ -34,6 +34,9 @@ nfpms:
       - {src: LICENSE, dst: /usr/share/doc/ledgerline/copyright}
     scripts:
       postinstall: deploy/debian/postinst
+
+snapshot:
+  version_template: "0.2.0+{{ .CommitTimestamp }}"
 
 checksum:
   disable: true

@@ -111,3 +111,18 @@ The test now lets those answers through. Its seeds, times and verdict are the sa
 - **`Upgrading` in the random tables.** To draw the same again, the checker must follow two meanings of a record at once. We did not build that.
 - **`log_end.pml`.** Its extra alarm is the product's, so no model of today's log can forbid it.
 - **[F4, F6, F7 and F14](weakened-tests.md).** Nothing more was undone.
+
+## The looser tests, taken up again
+
+Whoever made these changes wrote none of the tests. **Nobody else has read the changes yet.**
+
+| Test | Now |
+|---|---|
+| `Upgrading` in the random tables | **Restored.** They draw everything across an upgrade, also the forms that were added with format 6. The checker knows both readings of a path. It demands the earlier one until the last node's restart, and the current one from 3 s after the rise. Between those, and for a retry or a call without an answer, it takes either. The store's evaluator at format 5 is compared with the earlier reading on 30,000 draws. |
+| `log_end.pml` | **Restored.** Its strict form failed, as did a new test of two power cuts in a row, so [the log was mended](../storage/one-sync.md). The model still assumes that a cut leaves each sector of a copy old or new, as any log with one sync must. |
+| `bootDrained`, now `bootBesideSilent` | **Restored.** Older backups that await a silent machine run for 6 s by themselves, with the newest out of reach, before the others start. |
+| The check of leases, below a floor | **Replaced.** A floor excuses a removal only if the index's leader, asked at that instant, distrusts that very entry. So a leader that forgets or misapplies a floor is caught whether or not a page asks. The check has its own comparison of keys. |
+| The benchmark's oracle beyond `--tracked-orders` | **Replaced.** It keeps the ids of the newest 50 settled orders of each merchant, which are all that a page of the load can reach, and demands them. A test leaves each row out in turn. |
+| `TestANodeThatStaysBusyCollectsLessOftenWithinAThirdOfItsMemory` | **Not restored.** Its numbers are the product's two constants, which were changed on purpose, and it holds them as tightly as it held the old ones. A burst can thus claim a third more memory in its first step than before. |
+| F14: `TestACheckReachesTheLastSpan` | **Restored.** It plays its one seed, and alters the shard that has had the most writes. |
+| The rest of F14 | **Unchanged.** `TestRaces` stages a death again if the leader has moved, but the checker judges the calls of every try. One story passes over seeds before its fault begins, and fails unless it stages four. The 85 ms are the protocol's. |

@@ -26,11 +26,18 @@ func TestRoutineChecksReachEveryShardThoughTheyCannotKeepUp(t *testing.T) {
 func TestACheckReachesTheLastSpan(t *testing.T) {
 	t.Parallel()
 	for _, leads := range []bool{false, true} {
-		w, load := worldWithSmallSpans(t)
-		id, m, followers := w.baseShardWith()
-		if !leads {
-			m = followers[0]
-		}
+		w := plainWorld(t, 1, func(s *settings) { s.checks.SpanBytes = 256 })
+		load := newWorkload(w)
+		load.createTables()
+		w.rest()
+		load.startClients()
+		w.sleep(time.Second)
+		// An idle replica saves no state, and so could not be altered.
+		id := slices.MaxFunc(w.view.TableNamed(orders).Ranges, func(a, b *api.Range) int {
+			return len(w.truths[a.Shard].written) - len(w.truths[b.Shard].written)
+		}).Shard
+		holders := w.holders(id)
+		m := holders[slices.IndexFunc(holders, func(m *machine) bool { return (m == w.truths[id].leader().machine) == leads })]
 		altered := m.process.replicas[id]
 		w.truths[id].altered, altered.stray = true, true
 		w.await("the replica to be altered", func() bool { return !altered.stray })
@@ -39,22 +46,4 @@ func TestACheckReachesTheLastSpan(t *testing.T) {
 			w.fail("a check missed the altered replica of shard %d", id)
 		}
 	}
-}
-
-// worldWithSmallSpans passes over the seeds in which no client writes to the shard of baseShardWith.
-// An idle replica saves no state, and so could not be altered.
-func worldWithSmallSpans(t *testing.T) (*world, *workload) {
-	for seed := uint64(1); seed <= 10; seed++ {
-		w := plainWorld(t, seed, func(s *settings) { s.checks.SpanBytes = 256 })
-		load := newWorkload(w)
-		load.createTables()
-		w.rest()
-		load.startClients()
-		w.sleep(time.Second)
-		if id, _, _ := w.baseShardWith(); len(w.truths[id].written) > 0 || w.err != nil {
-			return w, load
-		}
-	}
-	t.Fatal("in no seed has the shard taken a write")
-	return nil, nil
 }

@@ -59,8 +59,7 @@ func (w *world) forgetReturn() {
 	w.sleep(w.upTo(6 * time.Second))
 	w.putBack(backups)
 	later.crash(w.chance(50))
-	w.bootAll(backups)
-	w.bootDrained(backups)
+	w.bootBesideSilent(backups)
 	w.sleep(w.upTo(6 * time.Second))
 	later.boot()
 	w.sleep(3 * time.Second)
@@ -84,8 +83,7 @@ func (w *world) forgetMove() {
 			m.crash(false)
 		}
 	}
-	w.bootAll(backups)
-	w.bootDrained(backups)
+	w.bootBesideSilent(backups)
 	w.sleep(w.upTo(4 * time.Second))
 	for _, m := range w.machines {
 		m.boot()
@@ -184,19 +182,31 @@ func (w *world) bootAll(backups map[*machine]*disk) {
 	}
 }
 
-// bootDrained starts the others, if the newest backup has them all drained and empty. The restored nodes all take that backup's view.
-// Nobody waits for such a machine, so its silence is the case that the promises leave out. One that speaks must be heard.
-func (w *world) bootDrained(backups map[*machine]*disk) {
+// bootBesideSilent starts the restored machines. They all take the newest backup's view, and if that has the others all drained and empty,
+// those start too. Nobody waits for such a machine, so its silence is the case that the promises leave out. One that speaks must be heard.
+// Older backups that do await it first run by themselves, and must wait.
+func (w *world) bootBesideSilent(backups map[*machine]*disk) {
 	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] != nil })
 	restored := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
+	awaitsOthers := func(m *machine) bool {
+		view := new(topology.View).Apply(backups[m].view)
+		return slices.ContainsFunc(others, func(other *machine) bool { return isAwaited(view, other.disk.node) })
+	}
 	newest := slices.MaxFunc(restored, func(a, b *machine) int {
 		return cmp.Compare(backups[a].view.GetVersion(), backups[b].view.GetVersion())
 	})
-	view := new(topology.View).Apply(backups[newest].view)
-	if slices.ContainsFunc(others, func(m *machine) bool { return isAwaited(view, m.disk.node) }) {
+	if awaitsOthers(newest) {
+		w.bootAll(backups)
 		return
 	}
-	for _, m := range others {
+	if older := slices.DeleteFunc(slices.Clone(restored), func(m *machine) bool { return !awaitsOthers(m) }); len(older) > 0 {
+		w.note("%v start alone, and await %v", older, others)
+		for _, m := range older {
+			m.boot()
+		}
+		w.sleep(6 * time.Second)
+	}
+	for _, m := range slices.Concat(restored, others) {
 		m.boot()
 	}
 }

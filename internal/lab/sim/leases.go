@@ -28,6 +28,8 @@ type leases struct {
 	// retractedAt has, for each id that a leader took in the place of another, when it first used that.
 	retractedAt map[api.LeaderID]time.Duration
 	floors      []givenFloor
+	// newest is the leader of the highest term.
+	newest floorGiver
 	// joined has, by epoch, the last leader that has joined it and got a lease.
 	joined map[uint64]joining
 	// standing has, by record, the attempts whose changes here have left their marks standing.
@@ -50,6 +52,10 @@ type joining struct {
 	at api.LSN
 }
 
+type floorGiver interface {
+	IsBelowFloor(key []byte, recordAt int) bool
+}
+
 // givenFloor names its leader by term, or else by id.
 type givenFloor struct {
 	*wire.EntryFloor
@@ -66,11 +72,12 @@ func (l *leases) noteLeader(id api.LeaderID, term api.Term, now time.Duration) {
 	l.terms[id] = term
 }
 
-// isBelowFloor reports whether a lease left a removed entry out. One for an id that was taken after the floor does not.
+// isBelowFloor reports whether a lease left a removed entry out, and its holder knew that. One for an id that was taken after the floor does not.
 func (l *leases) isBelowFloor(r removal, g grant) bool {
-	return slices.ContainsFunc(l.floors, func(f givenFloor) bool {
+	return r.distrusted && slices.ContainsFunc(l.floors, func(f givenFloor) bool {
 		stands := f.leader == g.leader || f.leader == 0 && l.retractedAt[g.leader] <= f.at || l.retractedAt[g.leader] < l.retractedAt[f.leader]
-		return f.source == r.source && f.at <= r.at && f.Covers(r.entry) && cmp.Or(f.term, l.terms[f.leader]) == g.term && stands
+		covers := string(r.entry) >= string(f.Key[:f.SortAt]) && string(r.entry) < string(f.Key)
+		return f.source == r.source && f.at <= r.at && covers && cmp.Or(f.term, l.terms[f.leader]) == g.term && stands
 	})
 }
 
@@ -98,6 +105,8 @@ type removal struct {
 	// inherited has the earlier attempts whose marks would do as well.
 	inherited []*wire.Attempt
 	entry     []byte
+	// distrusted says that the index shard's leader had the entry below a floor at that instant.
+	distrusted bool
 }
 
 func markOf(key []byte, term api.Term, attempt *wire.Attempt) mark {
@@ -221,7 +230,8 @@ func (w *watched) noteCommit(c *wire.Commit) {
 			inherited := slices.DeleteFunc(slices.Clone(t.standing[string(key)]), ended)
 			remove := func() {
 				own := markOf(key, t.term, c.Attempt)
-				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited, e.Key})
+				distrusted := t.newest != nil && t.newest.IsBelowFloor(e.Key, int(e.RecordAt))
+				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited, e.Key, distrusted})
 			}
 			if e.Invalidates {
 				w.truth.hidden[e.Version] = remove
@@ -295,7 +305,7 @@ func (w *watched) noteDefinition(command []byte) {
 		}
 		for _, r := range x.Ranges {
 			if t := w.process.truths[r.Shard]; t != nil {
-				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil, nil})
+				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil, nil, false})
 			}
 		}
 	}

@@ -315,7 +315,11 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	}
 	w.checkKept()
 	t.leaders[number], t.term = p, max(t.term, number)
-	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
+	leader := w.Machine.Lead(watchedTerm{term, w})
+	if number == t.term {
+		t.newest, _ = leader.(floorGiver)
+	}
+	return watchedLeader{leader, w, number}
 }
 
 func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {

@@ -108,11 +108,15 @@ func (fl *floors) within(found []*wire.EntryFloor, lo, hi []byte) []*wire.EntryF
 func (in *Ingester) mayLeaveUnwarned(e state.Entry, among []*wire.EntryFloor) bool {
 	for _, f := range among {
 		if f.Covers(e.Key) && in.sources[in.state.SourceOf(e.RecordKey())].hasFloors {
-			in.floors.deepRows++
 			return true
 		}
 	}
 	return false
+}
+
+// IsBelowFloor reports whether a scan would distrust an entry for a floor.
+func (in *Ingester) IsBelowFloor(e state.Entry) bool {
+	return in.mayLeaveUnwarned(e, in.floors.within(nil, e.Key, append(slices.Clip(e.Key), 0)))
 }
 
 func (in *Ingester) tickFloors(now time.Duration) {

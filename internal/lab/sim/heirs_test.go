@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // splitOrders doubles the table, and waits until its former shards have left the catalog.
@@ -39,20 +38,7 @@ func TestAParentThatWasAwayDuringItsSplitIsDeleted(t *testing.T) {
 // The parent goes on from two old disks, and is split. Then the third returns, with writes that only it has.
 func TestAParentIsShelvedIfItsHeirsLackSomeOfItsWrites(t *testing.T) {
 	t.Parallel()
-	w, load := worldWithTables(t, 1, 3)
-	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
-	backups := w.copyDisks(w.machines[:2])
-	load.startClients()
-	w.sleep(2 * time.Second)
-	load.stopped = true
-	w.await("the clients to finish", func() bool { return load.running == 0 })
-	intact.crash(true)
-	w.putBack(backups)
-	w.bootAll(backups)
-	w.sleep(3 * time.Second)
-	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{intact.disk.node}})
-	w.giveUpMachine(intact)
-	w.sleep(15 * time.Second)
+	w, id, intact := givenUpBesideOldDisks(t)
 	w.splitOrders()
 	intact.replaying = true
 	intact.boot()

@@ -427,9 +427,8 @@ func TestAMajorityThatWasGivenUpKeepsItsRecords(t *testing.T) {
 	}
 }
 
-// It was no majority, but the other two were old copies.
-func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
-	t.Parallel()
+// writtenSinceTwoBackups returns a cluster of three, a shard that has had writes since, and the machine that has no backup.
+func writtenSinceTwoBackups(t *testing.T) (*world, api.ShardID, *machine, map[*machine]*disk) {
 	w, load := worldWithTables(t, 1, 3)
 	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
 	backups := w.copyDisks(w.machines[:2])
@@ -437,6 +436,12 @@ func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
 	w.sleep(2 * time.Second)
 	load.stopped = true
 	w.await("the clients to finish", func() bool { return load.running == 0 })
+	return w, id, intact, backups
+}
+
+// givenUpBesideOldDisks has that cluster go on from the backups, without the third machine.
+func givenUpBesideOldDisks(t *testing.T) (*world, api.ShardID, *machine) {
+	w, id, intact, backups := writtenSinceTwoBackups(t)
 	intact.crash(true)
 	w.putBack(backups)
 	w.bootAll(backups)
@@ -444,6 +449,13 @@ func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
 	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{intact.disk.node}})
 	w.giveUpMachine(intact)
 	w.sleep(15 * time.Second)
+	return w, id, intact
+}
+
+// It was no majority, but the other two were old copies.
+func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
+	t.Parallel()
+	w, id, intact := givenUpBesideOldDisks(t)
 	w.serves("without the intact machine")
 	intact.replaying = true
 	intact.boot()

@@ -203,15 +203,21 @@ func (w *world) versionsIn(table string) map[any]api.LSN {
 	return versions
 }
 
-// forgetStart rolls a child back to before it served. One of its replicas lags, so its parents are still there.
-func (c *contest) forgetStart() {
-	r, table := c.resharding, oneOf(c.schedule, users, orders)
+// holdFilledStep holds cutovers back, amid a listing, and returns a step whose children are filled, or nil.
+func (c *contest) holdFilledStep() (table string, _ *api.ReshardStep) {
+	table = oneOf(c.schedule, users, orders)
 	if l := c.newListing(merchants); l != nil {
 		l.step()
 	}
-	r.holdingCutovers = true
+	c.resharding.holdingCutovers = true
+	return table, c.awaitStage(table, filled, anyShard)
+}
+
+// forgetStart rolls a child back to before it served. One of its replicas lags, so its parents are still there.
+func (c *contest) forgetStart() {
+	r := c.resharding
 	defer func() { r.holdingCutovers = false }()
-	step := c.awaitStage(table, filled, anyShard)
+	table, step := c.holdFilledStep()
 	if step == nil {
 		return
 	}
@@ -227,13 +233,9 @@ func (c *contest) forgetStart() {
 
 // forgetSeal rolls a parent back to before its seal, while its children may serve.
 func (c *contest) forgetSeal() {
-	r, table := c.resharding, oneOf(c.schedule, users, orders)
-	if l := c.newListing(merchants); l != nil {
-		l.step()
-	}
-	r.holdingCutovers = true
+	r := c.resharding
 	defer func() { r.holdingCutovers = false }()
-	step := c.awaitStage(table, filled, anyShard)
+	table, step := c.holdFilledStep()
 	if step == nil {
 		return
 	}

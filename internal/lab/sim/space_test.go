@@ -353,13 +353,7 @@ func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
 // The replica had begun to be rebuilt, so all that it had is in the state that it has given up. The other two are old copies.
 func TestAReplicaThatIsGivenUpDuringARebuildKeepsItsFormerState(t *testing.T) {
 	t.Parallel()
-	w, load := worldWithTables(t, 1, 3)
-	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
-	backups := w.copyDisks(w.machines[:2])
-	load.startClients()
-	w.sleep(2 * time.Second)
-	load.stopped = true
-	w.await("the clients to finish", func() bool { return load.running == 0 })
+	w, id, intact, backups := writtenSinceTwoBackups(t)
 	for _, m := range w.machines[:2] {
 		m.process.freeze(time.Minute)
 	}

@@ -116,6 +116,8 @@ func withPostgresFlags(cmd *cobra.Command, cfg *postgres.Config) *cobra.Command 
 	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes, or --clients if that is more")
 	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 500, "microseconds that a commit waits for others to share its sync")
 	cmd.Flags().IntVar(&cfg.Segments, "wal-segments", 192, "WAL segments to make ahead, of 16 MiB each")
+	// --memory-cap-mib compares data that is larger than memory. It is off since the usual data fits. Turn it on beside `ledgerline bench
+	// large`. No journal entry treats it alone.
 	cmd.Flags().IntVar(&cfg.CapMiB, "memory-cap-mib", 0,
 		"the memory for each copy of the data, page cache included; it also turns checkpoints on (default: no cap)")
 	return cmd

@@ -97,6 +97,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	f.StringVar(&cfg.Dir, "dir", "", "the directory for its data")
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
+	// --index-node: with 15 larger index nodes, 300 one-core machines served 100,000 operations a second, where over 1% of pages had failed.
+	// It is off since on 27 equal machines pages got slower. Turn it on for a few large machines among many small ones. See
+	// journal/indexes/index-nodes.md.
 	f.BoolVar(&cfg.IndexNode, "index-node", false, "hold only index shards; once each zone has such a node, the others hold none")
 	// --zone: with three zones the loss of one stops no shard: on 300 machines a zone that was cut off for 20 s failed 22 requests. It is
 	// off since only you know what fails together. Set it on every node if they span three racks or sites. See journal/cluster/placement.md and
@@ -138,6 +141,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	// needs the place's credentials. Turn it on for clusters of over a dozen machines. See journal/storage/sorted-tables.md.
 	f.StringVar(&restoreFrom, "restore-from", "", "a backup's place, which the node reads itself when that backup is restored")
 	f.StringVar(&restoreKey, "restore-key-file", "", "the key of that backup, if it is encrypted")
+	// --no-auto-reshard spares clients the work of splits that nobody has planned. The gain was not measured. It is off since a shard that
+	// only grows fills its lane or its disk. Turn it on while you reshard by hand, or old Go clients run. See
+	// journal/cluster/resharding-tables.md.
 	f.BoolVar(&cfg.NoAutoReshard, "no-auto-reshard", false, "never change a number of shards unasked")
 	f.Var((*byteSize)(&cfg.Sizing.Bytes), "split-size", "the size of shards at which more are added; four times that where a user has given their number (default 8GiB)")
 	f.IntVar(&cfg.Sizing.Load, "split-load", 0, "the same in requests and commands a second (default 5000)")
@@ -146,6 +152,8 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (default 350ms)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
 	f.DurationVar(&cfg.LogSlow, "log-slow", 0, "log the calls that take this long, in three lines a second at most (default 100ms)")
+	// --commit-interval makes fewer and larger commits, which take less CPU and fewer packets. It is off since writes then wait for it, and a
+	// loaded node keeps an interval by itself. Turn it on where CPU is dearer than a write's wait. See journal/speed/commit-timing.md.
 	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "have a busy node commit only so often; longer costs less CPU, and makes writes wait more (default: as soon as the last commit has ended, or every 2ms if the node is loaded or its commits are slow)")
 	f.DurationVar(&cfg.CheckInterval, "check-interval", 0, "how often each shard's replicas compare checksums of their state (default 24h)")
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")

@@ -35,10 +35,14 @@ With --follow it then keeps up with the backup, and the tables refuse writes unt
 	flags.StringVar(&options.As, "as", "", "another name for the one table")
 	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")
 	flags.IntVar(&options.Workers, "workers", backup.RestoreWorkers(), "how many files are loaded at a time")
+	// --resume-expiry saves the step of turning expiry on. It is off since expiry would at once delete the records that one may have come
+	// for. Turn it on to replace a lost cluster. See journal/bugs/bug-restore-cannot-bring-back-expired-records.md.
 	flags.BoolVar(&options.ResumeExpiry, "resume-expiry", false,
 		"have records expire as they did, which deletes those that have come due since")
 	flags.StringVar((*string)(&options.Definitions), "definitions", "",
 		"earlier or later: which definition a table gets if the backup cannot tell which it had at the moment")
+	// --accept-lost-writes reaches the moments between two cuts with a loss in between. It is off since such a moment may lack acknowledged
+	// writes. Turn it on if neither cut will do. See journal/bugs/bug-backup-misses-records-after-a-set-back.md.
 	flags.BoolVar(&options.AcceptLostWrites, "accept-lost-writes", false,
 		"restore --at a moment whose last writes the cluster may have lost before the backup read them")
 	flags.StringSliceVar(&options.WithoutIndexes, "without-index", nil, "do not build these indexes, each named as TABLE/INDEX")

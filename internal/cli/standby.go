@@ -70,6 +70,8 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 		_ = from.Value.Set(place) // Any text will do.
 		return openPlace()
 	}}
+	// These two let a standby serve though its backup is out of reach. They are off since the first loses the cuts that the standby has yet
+	// to read, and the second keeps parts of transactions. Turn them on once the backup is lost for good. See journal/features/standby.md.
 	flags.BoolVar(&options.WithoutBackup, "without-backup", false, "the backup is lost: go on from the cut that the standby has")
 	flags.BoolVar(&options.AcceptPartialCut, "accept-partial-cut", false,
 		"with --without-backup, do so even if the standby has only a part of a cut, and so of some transactions")

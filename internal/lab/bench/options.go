@@ -71,6 +71,8 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.Int64Var(&o.Size.Merchants, "merchants", o.Size.Merchants, "how many merchants there are")
 	f.Float64Var(&o.Size.MerchantSkew, "merchant-skew", o.Size.MerchantSkew, "the Zipf exponent of merchants; 0 is uniform")
 	f.Float64Var(&o.Size.AccountSkew, "account-skew", o.Size.AccountSkew, "the Zipf exponent of active accounts")
+	// --uuids shows what random keys cost: 153 µs an operation against 132, with data larger than memory. It is off since the main job has
+	// ids that rise. Turn it on to size a cluster whose keys are random. See journal/storage/resident-tables.md.
 	f.BoolVar(&o.Size.UUIDs, "uuids", false, "give Ledgerline's orders random UUIDs for keys (default: numbers that rise)")
 	f.IntVar(&o.Size.RecordBytes, "record-bytes", o.Size.RecordBytes, "the bytes of filler in each account and order")
 	// --loaded saves loading the data again. The gain was not measured. It is off since a new cluster has none. Turn it on after "bench

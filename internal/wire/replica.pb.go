@@ -2828,6 +2828,8 @@ type PeerHeartbeat struct {
 	Sick bool `protobuf:"varint,12,opt,name=sick,proto3" json:"sick,omitempty"`
 	// Its usual level of each sign of health, in the order of package liveness.
 	Usual []int64 `protobuf:"varint,13,rep,packed,name=usual,proto3" json:"usual,omitempty"`
+	// From data format 6, the millionths of its time that it has lately lost to stalls and to its host.
+	Loss uint32 `protobuf:"varint,470,opt,name=loss,proto3" json:"loss,omitempty"`
 	// When this was sent, by the sender's clock.
 	SentUs uint64 `protobuf:"varint,5,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
 	// The receiver's last sent_us, plus the time that the sender has had it.
@@ -2969,6 +2971,13 @@ func (x *PeerHeartbeat) GetUsual() []int64 {
 		return x.Usual
 	}
 	return nil
+}
+
+func (x *PeerHeartbeat) GetLoss() uint32 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
 }
 
 func (x *PeerHeartbeat) GetSentUs() uint64 {
@@ -3303,7 +3312,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
 	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
-	"\treception\x18\x06 \x01(\x06R\treception\"\xda\x03\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xef\x03\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -3320,7 +3329,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05lanes\x18\x10 \x03(\v2\x19.ledgerline.wire.LaneRoomR\x05lanes\x12\x12\n" +
 	"\x04slow\x18\v \x01(\bR\x04slow\x12\x12\n" +
 	"\x04sick\x18\f \x01(\bR\x04sick\x12\x14\n" +
-	"\x05usual\x18\r \x03(\x03R\x05usual\x12\x17\n" +
+	"\x05usual\x18\r \x03(\x03R\x05usual\x12\x13\n" +
+	"\x04loss\x18\xd6\x03 \x01(\rR\x04loss\x12\x17\n" +
 	"\asent_us\x18\x05 \x01(\x04R\x06sentUs\x12\x17\n" +
 	"\aecho_us\x18\x06 \x01(\x04R\x06echoUs\"G\n" +
 	"\bLaneRoom\x12\x19\n" +

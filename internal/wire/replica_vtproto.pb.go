@@ -950,6 +950,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.AtEase = m.AtEase
 	r.Slow = m.Slow
 	r.Sick = m.Sick
+	r.Loss = m.Loss
 	r.SentUs = m.SentUs
 	r.EchoUs = m.EchoUs
 	if rhs := m.Lanes; rhs != nil {
@@ -2503,6 +2504,9 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 		return false
 	}
 	if this.AtEase != that.AtEase {
+		return false
+	}
+	if this.Loss != that.Loss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5255,6 +5259,13 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Loss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Loss))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AtEase {
 		i--
 		if m.AtEase {
@@ -6601,6 +6612,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	}
 	if m.AtEase {
 		n += 3
+	}
+	if m.Loss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Loss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13587,6 +13601,25 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AtEase = bool(v != 0)
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
+			}
+			m.Loss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Loss |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,9 @@ import (
 // tries the missed node, and passes the search on while its budget lasts. The answer comes back the way that the
 // search went, so a path is used only if it works both ways. The nodes in the middle keep nothing.
 //
+// A node that has stood still answers the search and the direct probe at one time, and in any order. So a first answer
+// by way of others shows only that it runs. The link is taken for broken if it then stays silent, and the path answers again.
+//
 // A dead node looks the same as one that is out of reach, and is far more common. So the first
 // searches are small, later ones are rare, and all that a node has under way share one budget.
 // An overloaded node looks the same too, and every other may miss it at once. Their searches must not keep it so.
@@ -22,6 +25,8 @@ import (
 const (
 	// The pause between searches doubles from the first to the longest.
 	firstPause, longestPause = 50 * time.Millisecond, time.Second
+	// A direct probe has the first of these times before a search, and again after its first answer. Among noise it has the second.
+	quietWait, noisyWait = firstPause / 2, 400 * time.Millisecond
 	// A node passes a search to so many others at most. One search may visit enough nodes to try nearly every path
 	// among six, unless the node has so many under way that they must share.
 	fanOut, searchBudget, nodeBudget = 3, 64, 256
@@ -42,6 +47,8 @@ const (
 // Monitor knows of the nodes that this one exchanges heartbeats with.
 type Monitor interface {
 	Peers(yield func(node api.NodeID, up bool) bool)
+	// Noisy reports whether they all stall often.
+	Noisy() bool
 }
 
 // Finder keeps the routes of a node's Links.
@@ -66,6 +73,10 @@ type sought struct {
 	searches int
 	// broken says that a direct probe has gone unanswered.
 	broken bool
+	// candidate is the shortest path that has answered, while the link has its last chance.
+	candidate []api.NodeID
+	// Until bypassUntil the link has missed that, and any path that answers is taken.
+	bypassUntil time.Duration
 }
 
 // NewFinder takes a function to be told of each new detour, or of a nil path when a node no longer has one.
@@ -116,12 +127,19 @@ func (f *Finder) seek(node api.NodeID, wayBack []api.NodeID, now time.Duration) 
 	}
 	s.wantedAt = now
 	switch {
-	case f.links.Detoured(node):
+	case f.links.Detoured(node), s.candidate != nil:
 	case wayBack != nil:
 		f.probe(wayBack)
 	case s.searches == 0:
-		s.dueAt = min(s.dueAt, now+firstPause/2)
+		s.dueAt = min(s.dueAt, now+f.wait())
 	}
+}
+
+func (f *Finder) wait() time.Duration {
+	if f.monitor.Noisy() {
+		return noisyWait
+	}
+	return quietWait
 }
 
 func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
@@ -135,7 +153,7 @@ func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
 	}
 	if r != nil && now-s.answeredAt > lostAfter {
 		f.setRoute(node, nil)
-		r, s.searches, s.dueAt = nil, 0, now
+		r, s.searches, s.dueAt, s.bypassUntil = nil, 0, now, now+lostAfter
 	}
 	if now < s.dueAt {
 		return
@@ -147,6 +165,11 @@ func (f *Finder) tend(node api.NodeID, s *sought, now time.Duration) {
 		f.probe(r.path)
 		r.lasting.Store(now-s.foundAt >= lastingAfter)
 		s.dueAt = now + probeInterval
+		return
+	}
+	if s.candidate != nil {
+		f.probe(s.candidate)
+		s.candidate, s.bypassUntil, s.dueAt = nil, now+lostAfter+f.wait(), now+probeInterval
 		return
 	}
 	doublings := min(s.searches, 5)
@@ -181,6 +204,14 @@ func (f *Finder) answered(node api.NodeID, by *route, now time.Duration) {
 	case len(by.path) == 2:
 		f.alarms.note(now)
 		f.forget(node)
+	case present == nil && now >= s.bypassUntil:
+		if s.candidate == nil {
+			s.dueAt = now + f.wait()
+			f.Probe(node)
+		}
+		if s.candidate == nil || len(by.path) < len(s.candidate) {
+			s.candidate = by.path
+		}
 	case present == nil || len(by.path) < len(present.path):
 		s.foundAt, s.answeredAt, s.dueAt = now, now, min(s.dueAt, now+probeInterval)
 		f.setRoute(node, by)

@@ -25,7 +25,7 @@ const (
 	gapHalfLife = 30 * time.Second
 )
 
-// SetFast says whether Tick will be called in each FastInterval from now on.
+// SetFast says whether Tick will be called in each FastInterval from now on. It should not be while Noisy holds.
 func (m *Monitor) SetFast(fast bool) { m.fast = fast }
 
 // Deadline returns when the first peer will be doubted or missed, unless it is heard before then.
@@ -66,21 +66,22 @@ func (m *Monitor) Reported(node api.NodeID, now time.Duration) {
 	}
 }
 
-func (p *watched) noteGap(gap, now time.Duration) {
-	p.longestGap, p.longestGapAt = max(p.recentGap(now), gap), now
-}
+// longestGap is the longest between two heartbeats, which fades.
+type longestGap struct{ length, at time.Duration }
 
-func (p *watched) recentGap(now time.Duration) time.Duration {
-	return time.Duration(float64(p.longestGap) * math.Exp2(-float64(now-p.longestGapAt)/float64(gapHalfLife)))
+func (g *longestGap) note(gap, now time.Duration) { g.length, g.at = max(g.recent(now), gap), now }
+
+func (g *longestGap) recent(now time.Duration) time.Duration {
+	return time.Duration(float64(g.length) * math.Exp2(-float64(now-g.at)/float64(gapHalfLife)))
 }
 
 // silenceTimeout returns how long a peer may be unheard.
 func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
-	if !p.fast {
-		return m.silence
+	if !p.fast || m.noise.noisy {
+		return m.usualSilence(now)
 	}
 	if now < p.reportedUntil {
 		return m.silence / fastSilenceOneIn
 	}
-	return min(max(m.silence/fastSilenceOneIn, 2*p.recentGap(now)), m.silence)
+	return min(max(m.silence/fastSilenceOneIn, 2*p.longestGap.recent(now)), m.silence)
 }

@@ -24,6 +24,14 @@ func restAllowance(resting bool) time.Duration {
 	return 0
 }
 
+// tickInterval returns the longest time between two ticks that are not late.
+func tickInterval(resting bool) time.Duration {
+	if resting {
+		return RestingInterval
+	}
+	return Interval / 2
+}
+
 // heartbeatDue reports whether a tick should send heartbeats.
 func (m *Monitor) heartbeatDue(now time.Duration) bool {
 	switch {

@@ -308,3 +308,70 @@ func TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead(t *testing.T) {
 		t.Error("it is sick before the peer can have any of its leaderships back")
 	}
 }
+
+// stall has every node lose a timer to a stall of its host, once a second.
+func (w *ward) stall(d time.Duration) (sick []api.NodeID) {
+	for range d / time.Second {
+		for _, p := range w.nodes {
+			p.NoteWakeUp(2 * stallTime)
+		}
+		sick = append(sick, w.run(time.Second)...)
+	}
+	return sick
+}
+
+func TestAmongNoiseOnlyANodeThatStaysSlowIsSick(t *testing.T) {
+	w := newWard(3)
+	w.stall(15 * time.Second)
+	for turn := range 6 {
+		p := w.nodes[turn%3]
+		p.stolen, p.late = 250_000, 50*time.Millisecond
+		sick := w.stall(3 * time.Second)
+		p.stolen, p.late = 0, 0
+		if sick = append(sick, w.stall(2*time.Second)...); len(sick) > 0 {
+			t.Fatalf("after a spell of 3 s, nodes %v were sick", sick)
+		}
+	}
+	w.nodes[1].sync = 50 * time.Millisecond
+	if w.stall(6 * time.Second); !w.nodes[1].Sick() || w.nodes[1].Finding().Sign != cause.SickSync {
+		t.Errorf("a node whose disk stays slow is not sick for that: %+v", w.nodes[1].Finding())
+	}
+	if w.run(time.Minute); slices.ContainsFunc(w.nodes, (*patient).Noisy) {
+		t.Error("the noise has outlasted the stalls by a minute")
+	}
+}
+
+func TestOneNodeThatStallsMakesNoNoiseAndNorDoesOnePauseOfAll(t *testing.T) {
+	w := newWard(3)
+	for _, p := range w.nodes {
+		p.NoteWakeUp(time.Minute)
+	}
+	for range 60 {
+		w.nodes[0].NoteWakeUp(2 * stallTime)
+		if w.run(time.Second / 2); slices.ContainsFunc(w.nodes, (*patient).Noisy) {
+			t.Fatalf("there is noise at %v", w.now)
+		}
+	}
+}
+
+// These levels are those of rented machines, of which one in six lost over 30% for minutes, with lulls.
+func TestAmongNoiseARobbedNodeIsSoonSickAndStaysSoThroughALull(t *testing.T) {
+	w := newWard(3)
+	for _, p := range w.nodes {
+		p.stolen = 100_000
+	}
+	w.expect(t, 10*time.Second)
+	robbed, second := w.nodes[0], w.nodes[1]
+	robbed.stolen = 500_000
+	w.expect(t, 2500*time.Millisecond, robbed.id)
+	robbed.stolen = 100_000
+	w.run(noisyRest / 2)
+	w.expect(t, Interval, robbed.id)
+
+	robbed.stolen = 500_000
+	w.run(3 * time.Second)
+	second.stolen = 500_000
+	if w.expect(t, 5*time.Second, robbed.id); !second.Robbed() || w.nodes[2].Robbed() {
+		t.Error("only the second, which may not be sick too, should know that it is robbed")
+	}
+}

@@ -20,6 +20,8 @@ type rooms struct {
 	byNode sync.Map
 	// peerSick says that some peer is up and sick.
 	peerSick atomic.Bool
+	// noisy says that they and this node all stall often, and robbed that this one's host is far worse than theirs.
+	noisy, robbed atomic.Bool
 }
 
 func (r *rooms) at(node api.NodeID, shard api.ShardID) leadership.Room {
@@ -47,7 +49,8 @@ func (r *rooms) hear(node api.NodeID, said []*wire.LaneRoom) {
 
 // tickRoom has the lane's leaders steered by what it has just measured.
 func (w *worker) tickRoom() {
-	room := w.replicas.Steer(max(w.lane.Delay(), w.lane.DiskDelay()), w.admission.Refusing())
+	passing := w.host.rooms.noisy.Load() && !w.host.rooms.robbed.Load()
+	room := w.replicas.Steer(max(w.lane.Delay(), w.lane.DiskDelay()), w.admission.Refusing(), passing)
 	switch {
 	case room != leadership.Ample:
 		w.room.Store(new(room))
@@ -70,10 +73,11 @@ func (h *Host) medianLaneDelay() time.Duration {
 func (c *control) tickRooms() {
 	h, now := c.host, c.Now()
 	h.rooms.peerSick.Store(c.monitor.PeerSick())
+	h.rooms.robbed.Store(c.monitor.Robbed())
 	short := slices.ContainsFunc(h.workers, func(w *worker) bool { return w.room.Load() != nil })
 	// The last release knows only whether a node wants any leadership.
 	unsaid := short && version.Lacks(c.View().Format, version.LaneRooms)
-	if unsaid || h.links.AnyDetoured() || c.keeper.Opening(now) {
+	if unsaid || c.monitor.Robbed() || h.links.AnyDetoured() || c.keeper.Opening(now) {
 		c.monitor.NoteUnready(now)
 	}
 	c.lanes = nil

@@ -8,6 +8,8 @@ import (
 const (
 	// Each tick has this weight in a lane's usual delay, and counts for at most mostTickDelay. So one stall moves nothing.
 	delayWeight, mostTickDelay = 0.05, 30 * time.Millisecond
+	// Where all nodes stall often, each lane is late for a second or two in turn. So it judges and gives this many times more slowly.
+	noisyPace = 4
 	// A usual delay under the first of these counts as none. From the second on the lane is late.
 	noDelay, lateDelay = 5 * time.Millisecond, 10 * time.Millisecond
 	// A lane that refuses requests keeps its queue short by that, so such a tick counts for this much at least.
@@ -49,12 +51,21 @@ type Signs struct {
 	Working float64
 	// Refusing says that it refuses requests for lack of time.
 	Refusing bool
+	// Noisy says that its node and the peers all stall often, and about equally.
+	Noisy bool
 	// Sick says that its node is far slower than its peers, and PeerSick that one of those is.
 	Sick, PeerSick bool
 	// Load is that of all the shards that it leads, and Busiest that of one.
 	Load, Busiest Load
 	// Replicas counts those that it has, in any role.
 	Replicas int
+}
+
+func (s Signs) pace() time.Duration {
+	if s.Noisy {
+		return noisyPace
+	}
+	return 1
 }
 
 // capacity is what a lane has learnt of how much it can lead.
@@ -74,7 +85,7 @@ func (c *capacity) measure(s Signs, now time.Duration) {
 	if s.Refusing {
 		delay = max(delay, refusingDelay)
 	}
-	c.usualDelay += time.Duration(float64(delay-c.usualDelay) * delayWeight)
+	c.usualDelay += time.Duration(float64(delay-c.usualDelay)*delayWeight) / s.pace()
 
 	hold := c.hold
 	if s.PeerSick {

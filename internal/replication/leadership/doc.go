@@ -5,7 +5,7 @@
 // hands over, to whom, and why:
 //
 //   - One that must go, as when its node stops, goes to the first voter in [Order].
-//   - One on a sick node goes to the first voter that has room for its load.
+//   - One on a sick node goes to the first voter that has room for its load, and that is ready to lead if any is.
 //   - One on a late lane goes to the first that also is far less late, a few at a time.
 //   - Any other goes to its preferred leader, a few at a time, if that has room and is not much later than this lane.
 //

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -98,24 +99,25 @@ func (l *Lane) Late() bool {
 // Choose returns the voter to which a leader must now hand over, or nil. It is called once a tick for each.
 func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChange) {
 	mayMove := now >= l.nextMoveAt
+	anyReady := s.Sick && slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.ReadyFor > 0 && l.fits(s.Load, v) })
 	for _, v := range s.Voters {
 		switch {
 		case s.MustLeave:
 			return v.Member, s.Leave
-		case !l.fits(s.Load, v):
+		case !l.fits(s.Load, v), anyReady && v.ReadyFor == 0:
 		case s.Sick:
 			l.give(s.Load, v)
 			l.prolong(now)
 			return v.Member, cause.HandOverSick
 		case s.Pinned || v.ReadyFor < settleTime:
 		case mayMove && l.relievedBy(s.Load, v):
-			l.pause(s.Load, reliefTime, now)
+			l.pause(s.Load, reliefTime, l.signs.pace(), now)
 			l.lower(l.signs.Load, l.signs.Load-min(s.Load, l.signs.Load), now)
 			l.give(s.Load, v)
 			return v.Member, cause.HandOverLaneBusy
 		case v.Preferred:
 			if due := l.awaitReturn(s, v); due && mayMove {
-				l.pause(s.Load, returnTime, now)
+				l.pause(s.Load, returnTime, 1, now)
 				l.give(s.Load, v)
 				return v.Member, cause.HandOverPreferred
 			}
@@ -156,8 +158,8 @@ func (l *Lane) give(load Load, v Voter) {
 }
 
 // pause lets several light shards go in one tick.
-func (l *Lane) pause(load Load, forAll, now time.Duration) {
+func (l *Lane) pause(load Load, forAll, pace, now time.Duration) {
 	byLoad := forAll * time.Duration(load) / time.Duration(max(l.signs.Load, leastPacedLoad))
 	byCount := time.Second / time.Duration(max(l.signs.Replicas, leastMovesPerSecond))
-	l.nextMoveAt = max(l.nextMoveAt, now-shard.TickInterval) + min(max(byLoad, byCount), longestPause)
+	l.nextMoveAt = max(l.nextMoveAt, now-shard.TickInterval) + pace*min(max(byLoad, byCount), longestPause)
 }

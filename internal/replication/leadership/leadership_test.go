@@ -17,6 +17,7 @@ type copyset struct {
 	nodes  [3]*node
 	shards []*led
 	moves  int
+	noisy  bool
 }
 
 type node struct {
@@ -61,7 +62,7 @@ func evenly(shards int, load Load) (loads []Load) {
 
 func (c *copyset) signs(i int) Signs {
 	n := c.nodes[i]
-	s := Signs{Delay: n.delay, Working: n.working, Replicas: len(c.shards)}
+	s := Signs{Delay: n.delay, Working: n.working, Noisy: c.noisy, Replicas: len(c.shards)}
 	for _, sh := range c.shards {
 		if sh.leader == i {
 			s.Load, s.Busiest = s.Load+sh.load, max(s.Busiest, sh.load)
@@ -350,6 +351,34 @@ func TestAMeterFollowsARateHoweverOftenItIsTicked(t *testing.T) {
 		busy := m.Load()
 		if m.Tick(time.Minute); busy < 990 || busy > 1000 || m.Load() != 0 {
 			t.Errorf("ticked every %v it shows %d, and after a pause %d", interval, busy, m.Load())
+		}
+	}
+}
+
+func TestAmongNoiseALaneGivesNothingAwayForASpellButDoesIfItStaysLate(t *testing.T) {
+	c := newCopyset(evenly(30, 500)...)
+	c.noisy = true
+	for turn := range 9 {
+		n := c.nodes[turn%3]
+		n.delay = mostTickDelay
+		moves := c.run(1200 * time.Millisecond)
+		n.delay = 0
+		if moves += c.run(4 * time.Second); moves > 0 {
+			t.Fatalf("%d moves in turn %d", moves, turn)
+		}
+	}
+	before := c.load(0)
+	c.nodes[0].lateFrom = before * 3 / 4
+	if c.run(30 * time.Second); c.load(0) > before*3/4 || c.load(0) < before/4 {
+		t.Errorf("a lane that can lead three quarters of %d has kept %d", before, c.load(0))
+	}
+}
+
+func TestASickNodePassesOverAVoterThatIsNotReadyUnlessNoOtherIs(t *testing.T) {
+	unready, ready := Voter{Member: &api.Member{Node: 2}, Room: Ample}, Voter{Member: &api.Member{Node: 3}, Room: Ample, ReadyFor: time.Hour}
+	for _, voters := range [][]Voter{{unready, ready}, {unready}} {
+		if to, _ := new(Lane).Choose(Shard{Load: 500, Sick: true, Voters: voters}, time.Hour); to != voters[len(voters)-1].Member {
+			t.Errorf("of %d voters it chose %v", len(voters), to)
 		}
 	}
 }

@@ -40,8 +40,8 @@ type feed struct {
 	pushed       int     // bytes, since the last fetch
 	checkpoint   api.LSN
 	backlog      time.Duration // stays 0 until its index is ready, and promises a lag
-	// backloggedAt is when its backlog first passed slowAfter, in the present spell, and backlogSeenAt when it last did.
-	backloggedAt, backlogSeenAt time.Duration
+	// graceUsed is the time for which its backlog has passed slowAfter, less that for which it has not, up to backlogNotedAt.
+	graceUsed, backlogNotedAt time.Duration
 	heardAt                     time.Duration // when it last fetched
 	behindSince                 time.Duration // when an answer first left it more to fetch, or 0
 	unlogged                    unlogged

@@ -19,8 +19,9 @@ const (
 	// A shard on a machine that has turned slow, or one that has just failed over, soon recovers by itself. So for the
 	// first of these times, a backlog under the second only slows writes. That still keeps the lag under 2 s.
 	graceTime, graceBacklog = 2 * time.Second, time.Second
-	// A spell of backlog has ended once there has been none for so long.
-	spellEndsAfter = 2 * time.Second
+	// The grace is earned back by time without a backlog, of which it may take this much. On a noisy host short backlogs
+	// follow each other for ever, and must not use it up.
+	mostGraceUsed = 2 * graceTime
 	// A backlog is taken to last this long. A silent shard throttles nobody.
 	backlogTTL = 700 * time.Millisecond
 )
@@ -79,14 +80,12 @@ func largestEntryOf(c *wire.Commit) (bytes int) {
 }
 
 func (f *feed) noteBacklog(backlog, now time.Duration) {
-	f.backlog = backlog
-	if backlog <= slowAfter {
-		return
+	elapsed, behind := now-f.backlogNotedAt, time.Duration(0)
+	if f.backlog > slowAfter {
+		behind = min(elapsed, backlogTTL)
 	}
-	if f.backlogSeenAt == 0 || now-f.backlogSeenAt > spellEndsAfter {
-		f.backloggedAt = now
-	}
-	f.backlogSeenAt = now
+	f.graceUsed = max(min(f.graceUsed+behind, mostGraceUsed)-(elapsed-behind), 0)
+	f.backlog, f.backlogNotedAt = backlog, now
 }
 
 // backlogOf returns what an index shard has lately told of its backlog, or less during its grace.
@@ -94,7 +93,7 @@ func (t *throttle) backlogOf(f *feed) time.Duration {
 	if f == nil || f.backlog == 0 || t.leader.term.Now()-f.heardAt >= backlogTTL {
 		return 0
 	}
-	if f.backlog < graceBacklog && t.leader.term.Now()-f.backloggedAt < graceTime {
+	if f.backlog < graceBacklog && f.graceUsed+t.leader.term.Now()-f.backlogNotedAt < graceTime {
 		return min(f.backlog, refuseAfter)
 	}
 	return f.backlog

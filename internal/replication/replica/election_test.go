@@ -85,3 +85,15 @@ type clockAt time.Duration
 
 func (c clockAt) Now() time.Duration { return time.Duration(c) }
 func (clockAt) Wall() time.Time      { return time.Time{} }
+
+// Raft would ignore the bidding, as the simulation found with seed 2850021. The leader's own hand-over is left.
+func TestAVoterThatHasYetToApplyAChangeOfTheGroupTakesNothingOver(t *testing.T) {
+	g := newRig(t, &api.Shard{Members: members(1, 2, 3), Founders: members(1, 2, 3), PreferredLeader: 1})
+	g.set.Lane.Clock, g.node.sick = clockAt(time.Second), 2
+	if !g.mayTakeOver() {
+		t.Fatal("it would not take over even without the change")
+	}
+	if g.logs(2, change(membership.AddLearner, 4)); g.mayTakeOver() {
+		t.Error("it would take over")
+	}
+}

@@ -138,5 +138,6 @@ func (r *replica) mayTakeOver() bool {
 		peer := r.set.Peer(r.nodeOf(id))
 		return !peer.Down && !peer.Sick
 	}
-	return r.normal() && !r.behind && r.set.Lane.Now() >= r.promisedUntil && r.rank() == 0 && r.applied.Group.IsMajority(r.voters(), well)
+	return r.normal() && !r.behind && r.set.Lane.Now() >= r.promisedUntil && r.rank() == 0 && r.applied.Group.IsMajority(r.voters(), well) &&
+		len(r.changeEntriesAfter(r.applied.Index)) == 0 // Raft lets no replica campaign before it has applied a change of the group.
 }

@@ -42,11 +42,11 @@ type feed struct {
 	backlog      time.Duration // stays 0 until its index is ready, and promises a lag
 	// graceUsed is the time for which its backlog has passed slowAfter, less that for which it has not, up to backlogNotedAt.
 	graceUsed, backlogNotedAt time.Duration
-	heardAt                     time.Duration // when it last fetched
-	behindSince                 time.Duration // when an answer first left it more to fetch, or 0
-	unlogged                    unlogged
-	fullDisk                    *wire.FullDisk
-	fullUntil                   time.Duration
+	heardAt                   time.Duration // when it last fetched
+	behindSince               time.Duration // when an answer first left it more to fetch, or 0
+	unlogged                  unlogged
+	fullDisk                  *wire.FullDisk
+	fullUntil                 time.Duration
 	// spreads has, by value, the widths that this leader's changes have told it of.
 	spreads map[string]uint32
 	// heardWidths stands for the spreads that it last told of, so that it need not repeat them.

@@ -22,12 +22,14 @@ CALM, SPELL = (12, 0.4, 0.03), (1.5, 0.07, 0.07)
 LONGEST_STOP = 0.5
 
 
-def nodes_of(parent):
-    children = (int(pid) for task in Path(f"/proc/{parent}/task").iterdir() for pid in (task / "children").read_text().split())
+def nodes_of(parent: int) -> list[int]:
+    children = (
+        int(pid) for task in Path(f"/proc/{parent}/task").iterdir() for pid in (task / "children").read_text().split()
+    )
     return [pid for pid in children if Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:2] == [b"node"]]
 
 
-def disturb(pid):
+def disturb(pid: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         node = os.pidfd_open(pid)
         while True:
@@ -40,7 +42,7 @@ def disturb(pid):
                     signal.pidfd_send_signal(node, signal.SIGCONT)
 
 
-def main():
+def main() -> int:
     bench = subprocess.Popen(sys.argv[1:], stderr=subprocess.PIPE, text=True)
     loaded = False
     for line in bench.stderr:

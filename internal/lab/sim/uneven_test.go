@@ -232,18 +232,18 @@ func (w *world) drainAll(machines []*machine, d time.Duration) {
 	w.sleep(3 * time.Second)
 }
 
-// Three backups are from before a machine was drained, and one is from after it. Schedules seldom draw that.
+// Four backups are from before a machine was drained, and one is from after it. Schedules seldom draw that.
 func TestBackupsThatAwaitASilentMachineWaitWithoutTheOneThatDoesNot(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		w, load := worldWithTables(t, seed, 5)
-		backups, newest := w.copyDisks(w.machines[:3]), w.machines[3]
-		w.drainAll(w.machines[4:], time.Hour)
+		w, load := worldWithTables(t, seed, 6)
+		backups, newest := w.copyDisks(w.machines[:4]), w.machines[4]
+		w.drainAll(w.machines[5:], time.Hour)
 		backups[newest] = newest.copyDisk()
 		w.putBack(backups)
-		w.machines[4].crash(true)
+		w.machines[5].crash(true)
 		w.after(5*time.Second, func() {
-			if w.machines[0].process == nil || newest.process != nil || w.machines[4].process != nil {
+			if w.machines[0].process == nil || newest.process != nil || w.machines[5].process != nil {
 				w.fail("the older backups do not run alone")
 			} else if slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Term != 0 }) {
 				w.fail("a shard has gone on from the older backups")

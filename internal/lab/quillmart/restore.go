@@ -22,8 +22,8 @@ import (
 // shards count every record, and then all ask for the index, and for the table to serve. One that has died can be run again.
 
 const (
-	// So many blocks of records are loaded at once.
-	restorers = 4
+	// A part loads so many of the largest blocks at once, or more of smaller ones. Each block waits for its slowest shard.
+	restorers, mostRestorers = 4, 12
 	// A block has about so many bytes for each shard, and at most so many in all.
 	blockBytesPerShard, maxBlockBytes = 480 << 10, 64 << 20
 	// A record has about so many bytes besides its filler.
@@ -108,7 +108,7 @@ func (r restorer) load(ctx context.Context, table *api.Table, rows int64, doc fu
 	bytes := min(int64(len(table.Ranges))*blockBytesPerShard, r.part.Count*maxBlockBytes) // of all parts
 	block := max(bytes/int64(r.data.RecordBytes+fieldBytes), 1)
 	group, loading := errgroup.WithContext(ctx)
-	group.SetLimit(restorers)
+	group.SetLimit(int(min(restorers*r.part.Count*maxBlockBytes/bytes, mostRestorers)))
 	logged := time.Now()
 	for first := int64(1); first <= rows && loading.Err() == nil; first += block {
 		if time.Since(logged) > stepInterval {

@@ -9,3 +9,11 @@ One machine has no room for more than 40 million records, and its nodes share a 
 
 A billion records take 1.1 TB, and a machine has 24 GB of disk. With room for `by_status`, compactions and a lost node's replicas, that needs 75 servers, of which five hold only the catalog.
 They get four cores each, and the load comes from 16 more. `bench/timeline.py` records each machine's counters. The limit is 220 core-hours.
+
+After that run we asked two more:
+
+3. **Where does the time go at the customer's full size:** 6.4 billion records on 900 nodes, with 300 base shards? A shard is then 6.4 times as large, and has its node nearly to itself.
+4. **Do 900 nodes carry the peak across a real network,** through a zone's cut and a power cut?
+
+The records take 5.5 TB in replicas of 6 GB, so 450 machines are the fewest that have room. Each has two cores and runs two nodes. 900 machines of one core would leave no core for the tunnel beside a busy lane.
+The load comes from 40 more, of three cores. The limit is 820 core-hours, which is 48 minutes.

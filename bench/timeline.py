@@ -50,14 +50,16 @@ def read_node(url: str) -> Sample:
     except OSError:  # The node is down, which a run with faults expects.
         return {}
     pairs = (line.rsplit(" ", 1) for line in lines if KEPT.match(line))
-    return {re.sub(r'ledgerline_|\w+="|"', "", name): round(float(value), 2) for name, value in pairs}
+    return {re.sub(r'ledgerline_|\w+="|"', "", name): float(value) for name, value in pairs}
 
 
-def record(url: str | None, interval: float) -> None:
+def record(urls: list[str], interval: float) -> None:
     """Prints only what has changed, since hundreds of machines' files must be gathered."""
     last: Sample = {}
     while True:
-        sample = {"time": round(time.time(), 1), **read_machine(), **(read_node(url) if url else {})}
+        sample = {"time": round(time.time(), 1), **read_machine()}
+        for url in urls:
+            sample |= {name: round(sample.get(name, 0) + value, 2) for name, value in read_node(url).items()}
         print(json.dumps({name: value for name, value in sample.items() if last.get(name) != value}), flush=True)
         last = sample
         time.sleep(interval - time.time() % interval)
@@ -129,7 +131,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
     recording = commands.add_parser("record", help="print this machine's counters until stopped")
-    recording.add_argument("--metrics", help="the URL of its node's metrics")
+    recording.add_argument(
+        "--metrics", action="append", default=[], help="the URL of a node's metrics; may be repeated"
+    )
     recording.add_argument("--interval", type=float, default=2, help="seconds between samples")
     reporting = commands.add_parser("report", help="sum up the machines' files, which may be gzipped")
     reporting.add_argument(

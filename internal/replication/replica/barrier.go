@@ -19,13 +19,10 @@ import (
 // shards' rounds share a frame.
 //
 // There is no leader lease, since a paused leader could not tell that it had run out. An index shard's rounds also
-// bring it other nodes' clocks (clocks.go).
+// bring it other nodes' clocks (clocks.go). Most queries need no round, since their clients ask a follower (proviso.go).
 
 // A round is repeated after this long, in case it was lost.
 const roundRetry = 100 * time.Millisecond
-
-// An invalidation holds up only its own write. So it waits for a lookup's round until this long after the last one.
-const sharedRoundWait = 1500 * time.Microsecond
 
 type rounds struct {
 	// In order of round and of index. Open requests bound it.
@@ -35,9 +32,6 @@ type rounds struct {
 	wanted  bool
 	// timedFrom is the first round that asked for clocks, or 0.
 	timedFrom uint64
-	// shareUntil is when invalidations stop waiting for the next lookup.
-	shareUntil time.Duration
-	timerSet   bool
 }
 
 type barrierRound struct {
@@ -56,28 +50,10 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		return
 	}
 	req.Timeline.Await(shard.AwaitsReplicas, t.r.set.Lane)
-	if req.GetFeed() != nil && t.Now() < t.rounds.shareUntil {
-		t.afterSharedRound(done)
-		return
-	}
 	t.afterRound(done)
 	if c := &t.rounds; req.ForClient() {
-		c.waiting[len(c.waiting)-1].req, c.shareUntil = req, t.Now()+sharedRoundWait
+		c.waiting[len(c.waiting)-1].req = req
 	}
-}
-
-// afterSharedRound is afterRound for a caller that can wait for somebody else to want one.
-func (t *term) afterSharedRound(done func()) {
-	c := &t.rounds
-	if c.waiting = append(c.waiting, barrierRound{round: c.round + 1, done: done}); c.timerSet {
-		return
-	}
-	c.timerSet = true
-	t.After(c.shareUntil-t.Now(), func() {
-		if c.timerSet = false; len(c.waiting) > 0 && c.waiting[len(c.waiting)-1].round > c.round {
-			t.wantRound()
-		}
-	})
 }
 
 func (t *term) afterRound(done func()) {

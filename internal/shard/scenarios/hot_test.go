@@ -303,6 +303,19 @@ func TestManyWaitingQueriesOfAValueThatIsNotSpreadAreCoalesced(t *testing.T) {
 	}
 }
 
+func TestQueriesShareAPageWhileTheirLaneHasNoTime(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	orders.shard().Busy = tick
+	var pages []*call
+	for range 1000 {
+		pages = append(pages, orders.list())
+	}
+	for _, page := range pages {
+		page.shows("ann", "bob")
+	}
+	s.expect(orders.shard().Shares < 100, "%d pages were made", orders.shard().Shares)
+}
+
 func TestAValueThatIsNotSpreadReadsOneShard(t *testing.T) {
 	s, orders := spreadOverFour(t)
 	s.put("ann", `"merchant":2,"open":true,"at":1`).succeedsAtOnce()

@@ -44,6 +44,8 @@ type Shard struct {
 	Rest time.Duration
 	// Busy is how long a request's work waits for its turn on the lane.
 	Busy time.Duration
+	// Shares counts the pieces of such work.
+	Shares int
 	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
 	// InBackground is for how long its finished jobs would have kept a lane's others waiting.
@@ -336,7 +338,7 @@ func (e *env) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) 
 func (e *env) Adopt(*shard.Request) {}
 
 func (e *env) Share(_ *shard.Request, work func()) {
-	if e.Busy > 0 {
+	if e.Shares++; e.Busy > 0 {
 		e.After(e.Busy, work)
 	} else {
 		work()

@@ -122,6 +122,8 @@ type Server struct {
 	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
+	// queuedScans counts those that wait for the lane to have time.
+	queuedScans int
 	// totals holds the scans that are counting. See NoteVisible.
 	totals     []*scan
 	watches    watches
@@ -261,7 +263,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks
+	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks || s.queuedScans >= manyQueuedScans
 	// A total needs all of its own time, which a shared page may not have.
 	// Queries with tokens share one only if they must, since each then waits for the others' writes.
 	if p.Total || !strained && (width == 1 || len(p.positions) > 0 && s.hotspots.Relays(p.Value) == 0) {

@@ -126,14 +126,12 @@ func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) 
 }
 
 // Send encodes an envelope at once, unless it is for this node.
-func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) { p.sendPatiently(node, e, patienceOf(e)) }
-
-func (p *endpoint) sendPatiently(node api.NodeID, e *wire.Envelope, patience time.Duration) {
+func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
 	}
-	size := e.SizeVT()
+	size, patience := e.SizeVT(), patienceOf(e)
 	if size > smallBytes && e.GetRequest().GetAccount() != 0 && p.queued(node) > fullLinkBytes {
 		return // As if it were lost. The room that is left is for the cluster's own work.
 	}

@@ -29,6 +29,8 @@ type rounds struct {
 	waiting []barrierRound
 	round   uint64 // the last one started
 	sentAt  time.Duration
+	// toAllAt is when a round last went to every follower.
+	toAllAt time.Duration
 	wanted  bool
 	// timedFrom is the first round that asked for clocks, or 0.
 	timedFrom uint64
@@ -36,6 +38,7 @@ type rounds struct {
 
 type barrierRound struct {
 	round, index uint64
+	sentAt       time.Duration
 	done         func()
 	// req is nil unless done is only for the sake of a client's request.
 	req *shard.Request
@@ -75,24 +78,30 @@ func (t *term) startRound() {
 	c.round++
 	commit := r.raft.Commit()
 	for i := len(c.waiting) - 1; i >= 0 && c.waiting[i].round == c.round; i-- {
-		c.waiting[i].index = commit
+		c.waiting[i].index, c.waiting[i].sentAt = commit, c.sentAt
 	}
 	r.set.Counters.Rounds.Add(1)
 	if t.asksForClocks() {
 		c.timedFrom = cmp.Or(c.timedFrom, c.round)
 		t.chooseOutsiders()
 	}
-	patient := t.patientFollower()
+	spared := t.sparedFollower()
+	if t.thrift.spared = nil; spared == 0 {
+		c.toAllAt = c.sentAt
+	}
 	for _, v := range r.voters() {
-		if v.Replica != r.id {
-			t.sendRound(v.Node, v.Replica, v.Replica == patient)
+		if v.Replica == spared {
+			t.thrift.spared = v
+		} else if v.Replica != r.id {
+			t.sendRound(v.Node, v.Replica)
 		}
 	}
 	for _, node := range t.clocks.outsiders {
-		t.sendRound(node, 0, false)
+		t.sendRound(node, 0)
 	}
 	t.follower(r.id).confirmed = c.round
 	t.releaseBarriers()
+	t.watchRound()
 }
 
 // tickRounds starts a round if the last one seems lost, or to keep the readings of clocks fresh.
@@ -100,7 +109,7 @@ func (t *term) startRound() {
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
 	c.waiting = slices.DeleteFunc(c.waiting, func(b barrierRound) bool { return b.req != nil && b.req.Answered() })
-	if t.clocks.InUse(now) && !t.clocks.local && now-c.sentAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
+	if t.clocks.InUse(now) && !t.clocks.local && now-c.toAllAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}
 }

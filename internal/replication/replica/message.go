@@ -79,19 +79,15 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	}
 }
 
-// sendRound sends the question of the round that has just begun.
-func (t *term) sendRound(node api.NodeID, to api.ReplicaID, patient bool) {
+// sendRound sends the question of the last round.
+func (t *term) sendRound(node api.NodeID, to api.ReplicaID) {
 	out := &t.r.set.scratch
 	out.confirm = wire.ReadIndex{From: t.r.id, To: to, Term: t.number, Round: t.rounds.round}
 	if t.rounds.timedFrom != 0 {
 		out.confirm.WantsClock, out.confirm.AskedAt = true, int64(t.rounds.sentAt)
 	}
 	out.round.ReadIndex, out.envelope.Body = &out.confirm, &out.round
-	if patient {
-		t.r.set.SendPatiently(node, t.r.addressed(&out.envelope), roundPatience)
-	} else {
-		t.r.send(node, &out.envelope)
-	}
+	t.r.send(node, &out.envelope)
 }
 
 // lent is reused for what a lane's replicas give to Raft. Raft may keep a message's

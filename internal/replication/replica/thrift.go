@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/replication/fastpath"
 	"github.com/ledgerline/ledgerline/internal/replication/leadership"
 )
@@ -12,7 +13,7 @@ import (
 // A leader of three voters needs an answer from only one follower, which is its second. So a busy leader is thrifty with the third:
 //
 //   - It holds that one's entries back, and sends several in one message, at the next tick at the latest.
-//   - It lets that one's rounds wait for a packet that leaves anyway.
+//   - It leaves that one out of most rounds.
 //
 // Both end as soon as the second is late, or is known to be unwell, and begin again only once it has caught up. Raft allows
 // any message to be slow, so no promise depends on this. journal/speed/thrifty-replication.md has the measurements.
@@ -22,10 +23,8 @@ const (
 	minEntriesToHold = 4
 	// They go once there are so many, or so many bytes. That is well within the fast path's limit on a follower's lag.
 	maxHeldEntries, maxHeldBytes = fastpath.MaxLag / 2, 16 << 10
-	// roundPatience is the longest that a round for the third waits for a packet.
-	roundPatience = 2 * time.Millisecond
-	// Both followers are asked at once this often, to see which is the quicker.
-	raceInterval = 100 * time.Millisecond
+	// Both followers are asked at once this often, to see which is the quicker. That keeps the third's clock fresh too.
+	raceInterval = peerclock.Interval
 	// The followers change places when the first choice has lost so many of the last 16 races.
 	lossesToSwap = 14
 	// An answer is late after twice the usual time, and this much more.
@@ -65,7 +64,9 @@ func (p *pair) places() (second, third api.ReplicaID) {
 }
 
 // lateAt returns when the awaited answer is late.
-func (p *pair) lateAt() time.Duration { return p.awaitedAt + 2*p.usual + lateMargin }
+func (p *pair) lateAt() time.Duration { return p.awaitedAt + p.patience() }
+
+func (p *pair) patience() time.Duration { return 2*p.usual + lateMargin }
 
 func (p *pair) late(now time.Duration) bool { return p.awaited != 0 && now >= p.lateAt() }
 
@@ -120,6 +121,9 @@ type thrift struct {
 	held, heldBytes int
 	heldFrom        fastpath.Follower
 	timerSet        bool
+	// spared is the follower that has not been sent the last round, or nil.
+	spared        *api.Member
+	roundTimerSet bool
 }
 
 // tickThrift chooses the followers' places. For entries the first choice is the leader's successor, since only a
@@ -152,14 +156,39 @@ func (t *term) tickThrift() {
 func (t *term) endThrift() {
 	t.thrift.fit = false
 	t.sendHeld()
+	t.askSpared()
 }
 
-// patientFollower returns the follower whose copy of the round that has just begun may wait, or 0.
-func (t *term) patientFollower() api.ReplicaID {
+// sparedFollower returns the follower that need not get the round that has just begun, or 0.
+func (t *term) sparedFollower() api.ReplicaID {
 	if !t.thrift.fit {
 		return 0
 	}
 	return t.thrift.rounds.ask(t.rounds.round, t.rounds.sentAt)
+}
+
+// watchRound asks the third once a barrier is late. The second may be slow, or unable to time the leases.
+func (t *term) watchRound() {
+	th, c := &t.thrift, &t.rounds
+	if th.spared == nil || len(c.waiting) == 0 || c.waiting[0].round > c.round {
+		return
+	}
+	if left := c.waiting[0].sentAt + th.rounds.patience() - t.Now(); left <= 0 {
+		t.askSpared()
+	} else if !th.roundTimerSet {
+		th.roundTimerSet = true
+		t.After(left, func() {
+			th.roundTimerSet = false
+			t.watchRound()
+		})
+	}
+}
+
+func (t *term) askSpared() {
+	if third := t.thrift.spared; third != nil {
+		t.thrift.spared = nil
+		t.sendRound(third.Node, third.Replica)
+	}
 }
 
 // sendLast sends the entry that the fast path has just logged, which has so many bytes.

@@ -29,6 +29,7 @@ const (
 // inquiry is one query's business with the followers. Links and the timer may keep it after the call has ended.
 type inquiry struct {
 	owner  *Dispatcher
+	shard  api.ShardID
 	leader api.NodeID
 	// followers is in the order in which they are asked.
 	followers [2]*api.Member
@@ -59,11 +60,11 @@ func (k *call) inquire(t router.Try) api.ReplicaID {
 		first, second, rank = second, first, other
 	}
 	if rank == router.Never {
-		k.stripe.flushLater(d.link(first.Node).prepare())
-		k.stripe.flushLater(d.link(second.Node).prepare())
+		k.stripe.flushLater(d.link(first.Node).prepare(k.routed.Shard))
+		k.stripe.flushLater(d.link(second.Node).prepare(k.routed.Shard))
 		return 0
 	}
-	q := &inquiry{owner: d, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, asked: 1}
+	q := &inquiry{owner: d, shard: k.routed.Shard, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, asked: 1}
 	if d.isLocal(first.Node) {
 		if q.given[0], q.answered = d.config.Local.Attest(&api.AttestRequest{Replica: first.Replica, Leader: t.Node}), 1; q.given[0] == nil {
 			return 0
@@ -157,7 +158,7 @@ func (q *inquiry) askSecond(proviso *api.Proviso, now time.Duration) {
 func (l *link) ask(q *inquiry, replica api.ReplicaID) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.inquiries) >= maxUnanswered || l.hangUp == nil && !l.dial(0) {
+	if len(l.inquiries) >= maxUnanswered || l.hangUp == nil && !l.dial(q.shard) {
 		return false
 	}
 	l.expect()
@@ -167,11 +168,11 @@ func (l *link) ask(q *inquiry, replica api.ReplicaID) bool {
 	return true
 }
 
-// prepare returns a link that is connecting, if it can, so that later queries may use it.
-func (l *link) prepare() *link {
+// prepare returns a link that is connecting, if it can, so that later queries may use it. The shard picks its lane, which will give all its attestations.
+func (l *link) prepare(shard api.ShardID) *link {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hangUp == nil && l.dial(0) {
+	if l.hangUp == nil && l.dial(shard) {
 		l.expect() // The ping that follows bounds the handshake, and its answer clears an earlier suspicion.
 	}
 	return l

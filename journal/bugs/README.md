@@ -6,6 +6,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Writes, conditions and tables
 
+- [A change that an offline table had refused took effect once it was opened](bug-refused-change-of-an-offline-table.md)
 - [An update sets one path twice](update-sets-one-path-twice.md)
 - [gRPC refusal outgrows its trailers](grpc-refusal-outgrows-its-trailers.md)
 - [A drop in doubt took the next table, after it had been made again](bug-drop-in-doubt-takes-the-next-table.md)

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
@@ -38,4 +40,30 @@ func TestAnOfflineImportOutlastsAPowerCutAndNoticesARollback(t *testing.T) {
 	says("Imported 100", "import", "accounts", file, "--restart")
 	says("serves", "table", "open", "accounts")
 	r.has("accounts", want)
+}
+
+// A call may reach the catalog several times, and one copy may come after the table has been opened.
+func TestAChangeThatAnOfflineTableHasRefusedNeverTakesEffect(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, local.Config{Nodes: 1})
+	r.check(r.Table("accounts").Create(r.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1, Offline: true}))
+	index := &api.CreateIndex{Name: &api.IndexName{Table: "accounts", Index: "notes"}, Definition: &api.IndexDefinition{Partition: []string{"note"}}}
+	changes := []*api.AlterRequest{
+		{Change: &api.AlterRequest_SetExpiry{SetExpiry: &api.SetExpiry{Table: "accounts", Field: "created"}}},
+		{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: "accounts", Shards: 2}}},
+		{Change: &api.AlterRequest_CreateIndex{CreateIndex: index}},
+	}
+	drawn := time.Now().UnixMilli()
+	allRefused := func() {
+		for i, req := range changes {
+			req.RequestId, req.RequestMs = uint64(i+1), drawn
+			_, err := r.Alter(r.Context(), req.CloneVT())
+			r.refused(err, "is offline")
+		}
+	}
+	allRefused()
+	if out, err := r.run("table", "open", "accounts"); err != nil {
+		t.Fatal(out, err)
+	}
+	allRefused()
 }

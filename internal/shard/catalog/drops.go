@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -123,8 +124,6 @@ func (c census) dropProblems(view *topology.View) (all []string) {
 
 // nameInUse refuses for now a change that names a table or an index which is
 // being dropped. What that change means is known only once the drop has ended.
-// Nor may anyone but its restore give a table an index before it serves, since that marks the table as loaded.
-// The end of a restore sets the table's expiry and its least number of shards, and would undo a change of those.
 func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	var table, index string
 	switch c := req.GetChange().(type) {
@@ -132,12 +131,10 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 		table = c.CreateTable.GetName()
 	case *api.AlterRequest_CreateIndex:
 		table, index = c.CreateIndex.GetName().GetTable(), c.CreateIndex.GetName().GetIndex()
-	case *api.AlterRequest_SetExpiry:
-		return whileRestoring(l.ahead.TableNamed(c.SetExpiry.GetTable()))
 	case *api.AlterRequest_Reshard:
 		table, index = c.Reshard.GetTable(), c.Reshard.GetIndex()
 		if t := l.ahead.TableNamed(table); !t.GetDropping() && !topology.Dropping(topology.IndexNamed(t, index)) {
-			return whileRestoring(t)
+			return nil
 		}
 	default:
 		return nil
@@ -146,8 +143,6 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	switch x := topology.IndexNamed(t, index); {
 	case t.GetDropping():
 		return notYet("the %s", l.roll.heard.pendingTableDrop(l.ahead, t))
-	case t.GetRestoring() && req.GetCreateIndex() != nil && req.GetCreateIndex().RestoredFrom != t.Origin.From:
-		return whileRestoring(t)
 	// The next table inherits from a drop that has been applied.
 	case t == nil && l.machine.view.TableNamed(table) != nil:
 		return notYet("the %s", pendingDrop(fmt.Sprintf("table %q", table), nil))
@@ -160,14 +155,24 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	return nil
 }
 
-func whileRestoring(t *api.Table) *api.Error {
-	if !t.GetRestoring() {
-		return nil
+// mustServeFor returns the table of a change, if that does not serve yet and the change needs it to.
+// Nobody but its restore may give it an index, since that marks the table as loaded. And the end of a restore sets the table's
+// expiry and its least number of shards, and would undo a change of those.
+func (l *leader) mustServeFor(req *api.AlterRequest) *api.Table {
+	t, index := l.ahead.TableNamed(auth.Altered(req)), req.GetCreateIndex()
+	if t.GetRestoring() && !t.Dropping && (req.GetSetExpiry() != nil || req.GetReshard() != nil || index != nil && index.RestoredFrom != t.Origin.From) {
+		return t
 	}
-	if topology.Offline(t) { // Only its user opens it, so asking again would not help.
-		return api.Errorf(api.Error_INVALID, "%s", topology.BeingRestored(t).Message)
+	return nil
+}
+
+// awaitRestore has such a change wait. An offline table waits for its user instead, so there the change is decided, and refused.
+// Every copy of the request must meet that refusal, or one that was still waiting would take effect when the table is opened.
+func (l *leader) awaitRestore(req *api.AlterRequest) *api.Error {
+	if t := l.mustServeFor(req); t != nil && !topology.Offline(t) {
+		return notYet("%s", topology.BeingRestored(t).Message)
 	}
-	return notYet("%s", topology.BeingRestored(t).Message)
+	return nil
 }
 
 // unfinishedDrop returns nil once the table or the build that a drop named has left the catalog.

@@ -298,23 +298,45 @@ func (r *restore) createIndexes(ctx context.Context, t *target) error {
 		if kept[x.Name] {
 			continue
 		}
-		create := &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: t.from}
-		if r.Shards == 0 {
-			create.CreatedShards, create.MinShards = x.CreatedShards, x.MinShards
-		} else {
-			create.Definition.Shards = uint32(r.Shards)
-		}
-		if err := r.changeUnfinished(ctx, t, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+		if err := r.changeUnfinished(ctx, t, indexCreation(t.name, t.from, x, r.Shards)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// indexCreation returns the request that makes a backup's index, with so many shards unless that is 0.
+func indexCreation(table, from string, x *api.Index, shards int) *api.AlterRequest {
+	create := &api.CreateIndex{Name: &api.IndexName{Table: table, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: from}
+	if shards == 0 {
+		create.CreatedShards, create.MinShards = x.CreatedShards, x.MinShards
+	} else {
+		create.Definition.Shards = uint32(shards)
+	}
+	return &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}
+}
+
+// awaitIndex makes a standby's index a second time if it fails over duplicates. It then serves beside them, as its original does.
 func (r *restore) awaitIndex(ctx context.Context, t *target, x *api.Index) error {
-	return r.client.Table(t.name).Index(x.Name).AwaitReady(ctx, func(status *api.IndexStatusReply) {
-		r.Progress("Building "+t.name+"/"+x.Name, int64(status.RowsScanned), int64(status.RowsTotal))
-	})
+	var built *api.Index
+	await := func() error {
+		return r.client.Table(t.name).Index(x.Name).AwaitReady(ctx, func(status *api.IndexStatusReply) {
+			built = status.Index
+			r.Progress("Building "+t.name+"/"+x.Name, int64(status.RowsScanned), int64(status.RowsTotal))
+		})
+	}
+	if err := await(); r.follower == 0 || !topology.FailedOverDuplicates(built) {
+		return err
+	}
+	r.warn("%s", besideDuplicates(t.name, x.Name))
+	if err := r.changeUnfinished(ctx, t, indexCreation(t.name, t.from, x, r.Shards)); err != nil {
+		return err
+	}
+	return await()
+}
+
+func besideDuplicates(table, index string) error {
+	return fmt.Errorf("index %s/%s has failed, since some records share a value; it is built again to serve beside them, and `ledgerline status` names it until they are mended", table, index)
 }
 
 // checkCount finds out whether the cluster has lost loads, by a give-up or by being rolled back to old disks. The table

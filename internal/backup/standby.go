@@ -326,11 +326,12 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 }
 
 func (f *follower) needsMending(view *topology.View) bool {
-	failed := func(x *api.Index) bool { return x.State == api.Index_FAILED }
 	return slices.ContainsFunc(view.Tables(), func(t *api.Table) bool {
-		return t.Standby != nil && (f.tokens.lost(t.Id) || slices.ContainsFunc(t.Indexes, failed))
+		return t.Standby != nil && (f.tokens.lost(t.Id) || slices.ContainsFunc(t.Indexes, hasFailed))
 	})
 }
+
+func hasFailed(x *api.Index) bool { return x.State == api.Index_FAILED }
 
 func (f *follower) followKeys(ctx context.Context, m *archive.Manifest) error {
 	if f.keys != nil && slices.EqualFunc(*f.keys, m.APIKeys, archive.Key.Equal) {

@@ -137,7 +137,7 @@ func (f *follower) restore(ctx context.Context, atUs int64, copies []*archive.Co
 	}
 	if view, failure := readCatalog(ctx, f.client); failure == nil && errors.Is(err, client.ErrIndexNotReady) {
 		for _, c := range copies { // At a later moment the records may have been mended.
-			if t := view.TableNamed(c.Table); t.GetRestoring() {
+			if t := view.TableNamed(c.Table); t.GetRestoring() && slices.ContainsFunc(t.Indexes, hasFailed) {
 				err = errors.Join(err, f.dropTable(ctx, t))
 			}
 		}
@@ -257,10 +257,18 @@ func (f *follower) alterTable(ctx context.Context, t *api.Table, req *api.AlterR
 	return err
 }
 
-// dropIndexes also takes them out of t, which must be the caller's own.
+// dropIndexes also takes them out of t, which must be the caller's own. One that has failed over duplicates is made over again instead.
 func (f *follower) dropIndexes(ctx context.Context, t *api.Table, unwanted func(*api.Index) bool) error {
 	for _, x := range slices.Clone(t.Indexes) {
 		if topology.IndexNamed(t, x.Name) != x || !topology.Dropping(x) && x.State != api.Index_FAILED && !unwanted(x) {
+			continue
+		}
+		if topology.FailedOverDuplicates(x) && !unwanted(x) {
+			f.Warn(besideDuplicates(t.Name, x.Name))
+			if err := f.createIndex(ctx, t, x); err != nil {
+				return err
+			}
+			x.State = api.Index_BUILDING
 			continue
 		}
 		name := &api.IndexName{Table: t.Name, Index: x.Name}
@@ -282,15 +290,17 @@ func (f *follower) createIndexes(ctx context.Context, t, wanted *api.Table, stat
 		if x.State != state || topology.IndexNamed(t, x.Name) != nil {
 			continue
 		}
-		create := &api.CreateIndex{Name: &api.IndexName{Table: t.Name, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: t.Origin.From}
-		if create.Definition.Shards = cmp.Or(uint32(f.Shards), x.Definition.Shards); f.Shards == 0 {
-			create.CreatedShards, create.MinShards = x.CreatedShards, x.MinShards
-		}
-		if err := f.alterTable(ctx, t, &api.AlterRequest{SkipSample: true, Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+		if err := f.createIndex(ctx, t, x); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f *follower) createIndex(ctx context.Context, t *api.Table, x *api.Index) error {
+	req := indexCreation(t.Name, t.Origin.From, x, f.Shards)
+	req.SkipSample = true
+	return f.alterTable(ctx, t, req)
 }
 
 // settingsOf returns the changes that give a table the settings of a definition.

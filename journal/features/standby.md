@@ -49,6 +49,8 @@ record, which the engine does not keep. The one call that promises an instant, t
 | After a switch was called off with the backup down, the backup still said that it had every write. | Calling it off first takes that out of the manifest. |
 | A retried transaction with an id from a fast clock was made twice, since its branches were not told that it was a retry. | They are. |
 | A new call with the other side's `ClientRequestToken` is made twice. | Its result comes along with its changes: see below. |
+| After lost writes the first cluster served beside duplicates. The standby's index failed on them, so it dropped all its tables, again and again. | An index that fails over duplicates is made again as a rebuild, which serves beside them. Not at once: a rebuild holds up the changes until it is ready. A failure drops only its own table. |
+| A standby that had lost every copy of a shard was told to drop the table, and refused that. | It takes the drop while all nodes of a shard are down, and does not retire the name. |
 | Fresh writes just after a promotion were `invalid`. A client marks its own second try as a retry, and one that goes by way of another node. | Such a try also says that it was only ever sent to this cluster. |
 
 ## Receipts

@@ -3,8 +3,11 @@ package backup_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
@@ -58,4 +61,44 @@ func TestABackupGoesOnAfterAPowerCutAndCopiesAgainAfterOldDisks(t *testing.T) {
 	for _, cut := range []int{1, 2, 4} { // The lost histories can still be restored, and none is mixed with another.
 		p.restoresCut(p.place, cut)
 	}
+}
+
+func TestAStandbyThatLosesAWholeShardRestoresItsTableOnceThatIsDropped(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, newRig(t, local.Config{Nodes: 1}), newRig(t, local.Config{Nodes: 6}))
+	p.follow(p.place, backup.FollowOptions{Shards: 8})
+	p.catchUp()
+	s, view := p.standby, p.standby.view()
+	var lost []string
+	for _, r := range view.TableNamed("accounts").Ranges {
+		var names []string
+		ofCatalog := 0
+		for _, m := range view.Shard(r.Shard).Members {
+			names = append(names, view.Node(m.Node).Name)
+			if slices.ContainsFunc(view.Shard(api.CatalogShard).Members, func(c *api.Member) bool { return c.Node == m.Node }) {
+				ofCatalog++
+			}
+		}
+		if 2*ofCatalog < len(view.Shard(api.CatalogShard).Members) && !slices.Contains(names, s.cluster.Nodes()[0].Name) {
+			lost = names
+		}
+	}
+	if lost == nil {
+		t.Fatal("every shard shares its nodes with the catalog")
+	}
+	s.refused(s.Table("accounts").Drop(t.Context()), "is on a standby")
+	for i, n := range s.cluster.Nodes() {
+		if slices.Contains(lost, n.Name) {
+			s.cluster.PowerOff(i)
+		}
+	}
+	eventually(t, "the drop is taken", func() bool {
+		_, _ = s.run("table", "drop", "accounts", "--yes", "--timeout", "3s") // It cannot end before the give-up.
+		return s.view().TableNamed("accounts").GetDropping()
+	})
+	_, err := s.run(append([]string{"give-up", "--accept-data-loss"}, lost...)...)
+	s.check(err)
+	p.put("accounts", account{1, "a", "later"})
+	p.catchUp()
+	s.has("accounts", p.read("accounts"))
 }

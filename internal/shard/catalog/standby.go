@@ -183,9 +183,20 @@ func (l *leader) checkRedefinition(e *edit, req *api.AlterRequest) *api.Error {
 	switch req.Change.(type) {
 	case *api.AlterRequest_Reshard, *api.AlterRequest_SetReplicas, *api.AlterRequest_PauseBuild, *api.AlterRequest_ResumeBuild:
 		return nil
+	case *api.AlterRequest_DropTable: // A give-up of a whole shard asks for this. The follower then restores the table.
+		if onlyFollowed(t) && slices.ContainsFunc(t.Ranges, l.allDown) {
+			return nil
+		}
 	}
 	*e = *l.edit()
 	return topology.ReadOnly(t)
+}
+
+// onlyFollowed reports whether a table has taken no writes but a follower's.
+func onlyFollowed(t *api.Table) bool { return t.Origin.GetFollower() != 0 && t.PromotedCutMs == 0 }
+
+func (l *leader) allDown(r *api.Range) bool {
+	return !slices.ContainsFunc(l.ahead.Shard(r.Shard).GetMembers(), func(m *api.Member) bool { return !m.GivenUp && l.roll.heard.up(m.Node) })
 }
 
 // noteStandbyStep is no Alter, since it comes several times a second and needs neither a request id nor an audit.

@@ -26,7 +26,6 @@
  * (clustertime/ceiling.go) still keeps the agreed time from being ahead. Nodes carry the ceiling for the next leader, and
  * it is logged for when none does. A restart here is a reboot, since a node's marker keeps its ceiling through any other.
  * No monotonic clock leaps here, since that and a jump together are time that has passed.
- * Jumps that are small enough to pass for a delay or a short shutdown are left out.
  *
  *   -DNO_CEILING       the agreed time is whatever most clocks show;
  *   -DNO_LOGGING       where no node has carried the ceiling, it begins again at the cluster's time.

@@ -12,9 +12,9 @@ import (
 func acceptTimeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "accept-time",
-		Short: "Let expiry catch up after a long shutdown or a jump of the clocks",
+		Short: "Let expiry catch up after a shutdown or a jump of the clocks",
 		Long: `A cluster deletes only by time that it has seen pass. So after its clocks have jumped
-ahead, or all machines were off for over five minutes, records expire and change feeds
+ahead, or all machines were off at once, records expire and change feeds
 are trimmed that much later, and "ledgerline status" says so.
 
 This command confirms that the clocks are right. All that is due by them is then deleted.

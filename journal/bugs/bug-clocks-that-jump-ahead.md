@@ -23,7 +23,7 @@ Each cut now notes in the manifest how far it is ahead of the agreed time, and t
 so a run asks once and carries the answer forward by its monotonic clock. While its cuts are ahead it asks again each minute, to hear of `accept-time`.
 `TestNothingIsDeletedByAJumpOfTheClocksUntilItIsAccepted` has this and that command.
 
-**Small jumps stay.** In one history all machines are off for four minutes. In another they are off for a second, and their clocks jump by the rest.
+**Small jumps stayed at first** ([no longer](#no-jump-passes)). In one history all machines are off for four minutes. In another they are off for a second, and their clocks jump by the rest.
 Every disk, clock and message is the same from then on, so no later observation tells them apart. Deleting four minutes late for good would be safe in both.
 But the next stop adds its own length, so no bounded delay is safe for every history, and in the first history expiry is promised within seconds,
 unaided. The simulation demands 4 s after its power cuts. A jump under 5 s is likewise the same as monotonic clocks that stood still, or ran slow, beside right wall clocks.
@@ -44,3 +44,27 @@ So a jump during a stop of the processes now deletes nothing, and neither a long
 
 **Not done: deleting 5 s, or five minutes, later for good.** Reads do not hide an expired record, so that delay would show. Hiding would not help either, since a record that a jump hides early is as wrong an answer as one that it deletes.
 And two small jumps in a row would outrun the delay.
+
+## No jump passes
+
+**The wrong guess.** We held that waiting does not help, since no *fixed* wait is safe. But the wait need not be fixed: it can be all the time that no uptime has counted.
+That is safe in both histories. It only breaks our own promise that records expire within seconds, and data comes first.
+
+**Fix.** The ceiling is now the last accepted time plus what uptimes have counted. The 5 s of headroom, the gain of a half and the credit of five minutes are deleted.
+The gain had also won back what the ceiling lost on its ways. In its place:
+
+| Loss | Remedy |
+|---|---|
+| Each telling is late by its time on the way | A node keeps its own ceiling unless the leader's is higher. |
+| The leader's monotonic clock is slow, or stands still | It takes the median of the nodes' ceilings at every vote, and not only at its first. |
+| A late heartbeat lowers the cluster's time | The ceiling is lowered only to 5 s above that. |
+| A power cut loses what was not logged | It is logged every 5 s while any table's records expire. |
+| Uptimes are read to 10 ms, so taking the higher one would creep | A node ignores a telling that is under 0.1 s higher. |
+
+**The price.** Every stop of all machines, and so every reboot of a cluster of one, makes expiry later by its length and up to 5 s, until `accept-time`. Reads show such records meanwhile.
+
+**What still passes.** Clocks that gain under 0.1 s from one heartbeat to the next. A jump of most uptimes together with the clocks, which is time that has passed for all that a machine can tell.
+And clocks that were ahead when their time was accepted, and have been set right, may go up to 5 s ahead again.
+
+**Tests.** `TestASmallJumpOfAllClocksDeletesNothingEarly`. The random schedules now excuse 0.1 s of early expiry after a jump, where they excused the whole jump, unless monotonic clocks run fast.
+They excuse late expiry after every stop of all machines, by what the ceiling has lost and at most that stop and a minute.

@@ -39,8 +39,40 @@ func TestAJumpOfAllClocksDeletesNothingUntilItIsAccepted(t *testing.T) {
 			s.await("the hold to lapse", func() bool { return len(s.table().Backups) == 0 })
 			s.cutAllPower()
 			s.sleep(15 * time.Second)
-			if s.waitsForOperator() {
+			if s.agreedLead() < s.off.Abs()-powerCutCost {
 				s.fail("the accepted time has been forgotten")
+			}
+		})
+	}
+}
+
+// powerCutCost is by how much cutAllPower may make deleting later: the cut, the restart and what was not logged.
+const powerCutCost = 15 * time.Second
+
+// Neither a jump of a few seconds nor one that hides in a power cut brings deleting forward.
+func TestASmallJumpOfAllClocksDeletesNothingEarly(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		jump  time.Duration
+		jumps int
+		power bool
+	}{{4 * time.Second, 1, false}, {2 * time.Second, 10, false}, {3 * time.Minute, 1, true}, {20 * time.Second, 3, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := newSessions(plainWorld(t, *first))
+			late := 2 * time.Second
+			for range c.jumps {
+				if c.power {
+					s.cutAllPower()
+					late += powerCutCost
+				}
+				for _, m := range s.machines {
+					m.jumpClockBy(c.jump)
+				}
+				s.sleep(15 * time.Second)
+				if lead := s.agreedLead(); lead > 0 || lead < -late {
+					s.fail("the cluster deletes by a time that is %v ahead", lead)
+				}
 			}
 		})
 	}
@@ -92,7 +124,7 @@ func TestAStopOfAllProcessesHidesNoJumpAndLosesNoTime(t *testing.T) {
 				m.jumpClockBy(c.jump)
 			}
 			s.sleep(c.stop + 15*time.Second)
-			if lead := s.agreedLead(); lead > 5*time.Second || lead < -2*time.Second {
+			if lead := s.agreedLead(); lead > 0 || lead < -2*time.Second {
 				s.fail("the cluster deletes by a time that is %v ahead", lead)
 			}
 		})
@@ -129,7 +161,7 @@ func TestAPowerCutAfterAJumpLosesLittleTime(t *testing.T) {
 	s.sleep(50 * time.Second)
 	s.cutAllPower()
 	s.sleep(time.Minute)
-	if lead := s.agreedLead(); lead > 5*time.Second || lead < -15*time.Second {
+	if lead := s.agreedLead(); lead > 0 || lead < -powerCutCost {
 		s.fail("the cluster deletes by a time that is %v ahead", lead)
 	}
 }

@@ -98,16 +98,21 @@ func (m *machine) jumpClockBy(by time.Duration) {
 	if by < 0 {
 		m.expiry.Late = 0
 	}
-	if len(m.jumped) > 1 {
-		for _, other := range m.jumped {
-			m.expiry.Early = max(m.expiry.Early, other.wallError)
+	if len(m.jumped) < 2 {
+		return
+	}
+	for _, other := range m.jumped {
+		early := other.wallError
+		if !m.drifting && !m.deposing { // Only a fast monotonic clock takes the ceiling after them.
+			early = min(early, clustertime.Negligible)
 		}
+		m.expiry.Early = max(m.expiry.Early, early)
 	}
 }
 
 // excuseLateExpiry is called when a process has died, with the ceiling that it carried. If no other has one, nothing
-// shows how much time passes, from the ceiling's last logging until the catalog works again. Where clocks have jumped
-// ahead together they cannot be asked, so expiry may be later by what the ceiling has lost, and it may lose no more than that.
+// shows how much time passes, from the ceiling's last logging until the catalog works again. The clocks
+// may have jumped meanwhile, so expiry may be later by what the ceiling has lost, and it may lose no more than that.
 func (w *world) excuseLateExpiry(before time.Time) {
 	const unlogged = time.Minute
 	if w.expiry == nil || w.uncounted || before.IsZero() || !w.carriedCeiling().IsZero() {
@@ -119,7 +124,7 @@ func (w *world) excuseLateExpiry(before time.Time) {
 		after := w.carriedCeiling()
 		if w.uncounted = after.IsZero(); w.uncounted {
 			w.after(100*time.Millisecond, look)
-		} else if len(w.jumped) > 1 && w.expiry.Late != 0 {
+		} else if w.expiry.Late != 0 {
 			w.expiry.Late += min(max(before.Sub(after), 0), w.now-began+unlogged)
 		}
 	}

@@ -2,58 +2,62 @@ package clustertime
 
 import "time"
 
-// maxShutdown is how much time a cluster believes to have passed while all of its machines were off.
-// No clock can tell such a stop from a jump, so a longer one needs an operator's word.
-const maxShutdown = 5 * time.Minute
+// Negligible is about what the ceiling loses on its way to a node and back.
+const Negligible = 100 * time.Millisecond
 
-// UsualHeadroomMs is how far the ceiling is above clocks that run evenly. Heartbeats give only its offset from there, to stay small.
-const UsualHeadroomMs = int64(tolerance / time.Millisecond)
+// ToldOffsetMs leaves out a negligible offset of the ceiling from the cluster's time, so that an idle node's heartbeats stay small.
+func ToldOffsetMs(ms int64) int64 {
+	if max(ms, -ms) <= Negligible.Milliseconds() {
+		return 0
+	}
+	return ms
+}
 
-// Ceiling is the latest that the time of day can be, going by the time that monotonic clocks have seen pass. It stays
-// a tolerance above clocks that run evenly. When they jump beyond it, it goes on as before, and so does all deleting.
+// Ceiling is the last time that a cluster has accepted, and all that its machines' uptimes have counted since. Nothing is
+// deleted by a later one. No time of day raises it, so after a jump of the clocks deleting goes on as before. A time for
+// which all machines were off cannot be told from a jump, and makes deleting as much later, until an operator accepts it.
 //
 // Its times are origins: what a clock read when its owner's monotonic clock read 0. model/clocks.pml has the rules.
 type Ceiling struct {
-	// Origin is zero until Recover is called.
+	// Origin is zero while the ceiling is unknown.
 	Origin time.Time
-	at     time.Duration
 }
 
-// Recover takes up the ceiling from the nodes that have carried it forward. If there are none, it goes by the one that
-// was logged last, which is zero in a new cluster. Clocks that had exceeded that one get no credit for a shutdown.
-func (c *Ceiling) Recover(now time.Duration, cluster time.Time, carried []time.Time, logged time.Time, exceeded bool) {
-	*c = Ceiling{Origin: logged, at: now}
+// Follow is for the catalog's leader, after each vote on the cluster's time. It takes the ceilings that the nodes carry,
+// so that no one slow clock holds the time back, and the one that was logged last, which is zero in a new cluster.
+func (c *Ceiling) Follow(cluster time.Time, byMost bool, carried []time.Time, logged time.Time) {
 	switch {
-	case len(carried) > 0:
-		c.Origin = later(logged, Median(carried))
-	case logged.IsZero(), !exceeded && cluster.Sub(logged) <= maxShutdown:
-		c.Accept(cluster)
+	case !c.Origin.IsZero():
+	case logged.IsZero():
+		c.Origin = cluster
+	default:
+		c.Origin = logged
+	}
+	if len(carried) > 0 {
+		c.Origin = later(c.Origin, Median(carried))
+	}
+	// A cluster that began with fast clocks would otherwise never be guarded. Only most clocks together can lower
+	// the ceiling, or a slow one that is mended would count as a jump. A late heartbeat must not lower it either.
+	if most := cluster.Add(tolerance); byMost && c.Origin.After(most) {
+		c.Origin = most
 	}
 }
 
-// Follow is called after each vote on the cluster's time, or by a node with its own. Only most clocks together can lower the ceiling,
-// or a slow one that is mended would count as a jump.
-func (c *Ceiling) Follow(now time.Duration, cluster time.Time, byMost bool) {
-	// A monotonic clock may run a quarter slow, so a third more time may have passed than it shows. The gain is
-	// more than that, or such a clock would never win back the headroom that a late heartbeat has cost it.
-	gained, wanted := c.Origin.Add((now-c.at)/2), cluster.Add(tolerance)
-	c.at = now
-	switch {
-	case c.Exceeded(cluster):
-	case gained.Before(wanted):
-		c.Origin = gained
-	case byMost || c.Origin.Before(wanted):
-		c.Origin = wanted
+// Hear is for a node that is told the ceiling and the cluster's time. It keeps its own unless the leader's is higher or has
+// been lowered, since each telling is late by its time on the way, and those would add up.
+func (c *Ceiling) Hear(told, cluster time.Time) {
+	if c.Origin.IsZero() || told.Sub(c.Origin) > Negligible || told.Sub(cluster) >= tolerance {
+		c.Origin = told
 	}
 }
 
-// Exceeded reports whether the cluster's clocks have jumped beyond the ceiling.
+// Exceeded reports whether the cluster's clocks are far enough beyond the ceiling to tell an operator.
 func (c *Ceiling) Exceeded(cluster time.Time) bool {
-	return !c.Origin.IsZero() && cluster.After(c.Origin)
+	return !c.Origin.IsZero() && cluster.Sub(c.Origin) > tolerance
 }
 
 // Accept takes the cluster's time for true.
-func (c *Ceiling) Accept(cluster time.Time) { c.Origin = later(c.Origin, cluster.Add(tolerance)) }
+func (c *Ceiling) Accept(cluster time.Time) { c.Origin = later(c.Origin, cluster) }
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -14,25 +15,21 @@ import (
 const (
 	// logCeilingEvery is how far the ceiling moves before it is logged again.
 	logCeilingEvery = time.Minute
-	// logExceededEvery takes its place while the clocks are beyond it, since a reboot then loses whatever was not logged.
-	logExceededEvery = 5 * time.Second
+	// logExpiringEvery takes its place where records expire, since a reboot of all machines loses whatever was not logged.
+	logExpiringEvery = 5 * time.Second
 	// maxAcceptedLead is how far the cluster's time may be ahead of the one that an operator accepts.
 	maxAcceptedLead = time.Minute
 )
 
 // moveCeiling follows a vote that has decided the cluster's time.
 func (k *timekeeper) moveCeiling(byMost bool) {
-	now := k.last.Now
-	if k.ceiling.Origin.IsZero() {
-		var carried []time.Time
-		for _, r := range k.readings {
-			if !r.ceiling.IsZero() {
-				carried = append(carried, r.ceiling)
-			}
+	var carried []time.Time
+	for _, r := range k.readings {
+		if !r.ceiling.IsZero() {
+			carried = append(carried, r.ceiling)
 		}
-		k.ceiling.Recover(now, k.origin, carried, originOf(k.logged.GetMs(), now), k.logged.GetExceeded())
 	}
-	k.ceiling.Follow(now, k.origin, byMost)
+	k.ceiling.Follow(k.origin, byMost, carried, originOf(k.logged.GetMs(), k.last.Now))
 }
 
 // originOf returns the origin of a clock that read some milliseconds at an instant, or the zero time for 0.
@@ -62,17 +59,13 @@ func (k *timekeeper) agreedMs() int64 {
 	return k.agreed.UnixMilli()
 }
 
-func (l *leader) logCeiling() {
+func (l *leader) logCeiling(accepted bool) {
 	k := &l.roll.time
-	next := &wire.TimeCeiling{Ms: k.ceilingMs(), Exceeded: k.ceiling.Exceeded(k.origin)}
-	moved := time.UnixMilli(next.Ms).Sub(time.UnixMilli(k.logged.GetMs())).Abs()
-	every := logCeilingEvery
-	if next.Exceeded {
-		every = logExceededEvery
-	}
-	if next.Ms != 0 && (k.logged == nil || moved >= every || next.Exceeded != k.logged.Exceeded) {
-		k.logged = next
-		l.propose(&wire.CatalogChange{Ceiling: next}, nil)
+	ms, expires := k.ceilingMs(), func(t *api.Table) bool { return t.Expires != "" }
+	moved := time.UnixMilli(ms).Sub(time.UnixMilli(k.logged.GetMs())).Abs()
+	if ms != 0 && (accepted || moved >= logCeilingEvery || moved >= logExpiringEvery && slices.ContainsFunc(l.ahead.Tables(), expires)) {
+		k.logged = &wire.TimeCeiling{Ms: ms}
+		l.propose(&wire.CatalogChange{Ceiling: k.logged}, nil)
 	}
 }
 
@@ -90,7 +83,7 @@ func (l *leader) acceptTime(accepted time.Time) *api.Error {
 		return api.Errorf(api.Error_INVALID, "the nodes' clocks show %s, and the caller's only %s: set those that are wrong", utc(shown), utc(accepted))
 	}
 	k.ceiling.Accept(k.origin)
-	l.logCeiling()
+	l.logCeiling(true)
 	return nil
 }
 

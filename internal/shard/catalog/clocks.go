@@ -74,7 +74,7 @@ func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
 	if before, ok := k.readings[heartbeat.Node]; ok && !heartbeat.Whole && r.at-before.at < downAfter {
 		r.wall = time.UnixMilli(heartbeat.WallMs)
 		if !heartbeat.NoCeiling && k.logged != nil {
-			r.ceiling = originOf(heartbeat.WallMs+heartbeat.GetToldAheadMs()+clustertime.UsualHeadroomMs+heartbeat.CeilingOffsetMs, r.at)
+			r.ceiling = originOf(heartbeat.WallMs+heartbeat.GetToldAheadMs()+heartbeat.CeilingOffsetMs, r.at)
 		}
 		if heartbeat.ToldAheadMs != nil {
 			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)
@@ -163,7 +163,7 @@ func (k *timekeeper) reply() *wire.CatalogReply {
 	}
 	reply := &wire.CatalogReply{ClusterTimeMs: k.origin.Add(now).UnixMilli(), ClockDisputeMs: k.dispute.Milliseconds()}
 	if ceiling := k.ceilingMs(); ceiling != 0 {
-		reply.CeilingOffsetMs = ceiling - reply.ClusterTimeMs - clustertime.UsualHeadroomMs
+		reply.CeilingOffsetMs = clustertime.ToldOffsetMs(ceiling - reply.ClusterTimeMs)
 	}
 	if agreed := k.agreedMs(); agreed != 0 {
 		reply.AgreedBehindMs = new(reply.ClusterTimeMs - agreed)

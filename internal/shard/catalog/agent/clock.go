@@ -95,22 +95,20 @@ func (a *agent) hearTime(reply *wire.CatalogReply) {
 		origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond,
 	}
 	if version.Has(a.env.View().Format, version.TimeCeiling) {
-		a.ceiling.Origin = time.UnixMilli(told + clustertime.UsualHeadroomMs + reply.CeilingOffsetMs).Add(-a.env.Uptime())
+		atBoot := time.UnixMilli(told).Add(-a.env.Uptime())
+		a.ceiling.Hear(atBoot.Add(time.Duration(reply.CeilingOffsetMs)*time.Millisecond), atBoot)
 		a.env.KeepCeiling(a.ceiling.Origin)
 	}
 	a.publishTime(at, agreed)
 }
 
-// carryCeiling returns the ceiling at an instant, for the next leader of the catalog, or the zero time if the node has none.
+// carryCeiling returns the present ceiling, for the catalog's leader, or the zero time if the node has none.
 // It goes by the machine's uptime, which also counts a suspension, and the time between two runs of the node.
-func (a *agent) carryCeiling(at clustertime.Instant) time.Time {
+func (a *agent) carryCeiling() time.Time {
 	if a.ceiling.Origin.IsZero() || version.Lacks(a.env.View().Format, version.TimeCeiling) {
 		return time.Time{}
 	}
-	uptime := a.env.Uptime()
-	a.ceiling.Follow(uptime, at.Wall.Add(-uptime), false)
-	a.env.KeepCeiling(a.ceiling.Origin)
-	return a.ceiling.Origin.Add(uptime)
+	return a.ceiling.Origin.Add(a.env.Uptime())
 }
 
 func (a *agent) publishTime(at clustertime.Instant, agreed time.Time) {
@@ -123,7 +121,6 @@ func (a *agent) publishTime(at clustertime.Instant, agreed time.Time) {
 func (a *agent) tickClock() {
 	at, c := a.readOwnClocks(), &a.clock
 	a.publishTime(at, time.Time{})
-	a.carryCeiling(at)
 	if c.round != nil && at.Now-c.round.began >= beatTimeout {
 		a.countClocks(at, true)
 		c.round = nil

@@ -100,21 +100,12 @@ type carrier struct{ timekeeper }
 func (c *carrier) Uptime() time.Duration { return c.elapsed * 3 / 4 }
 func (c *carrier) KeepCeiling(time.Time) {}
 
-func TestANodeCarriesTheCeilingPastASlowClockButNotPastAJump(t *testing.T) {
+func TestANodeCarriesTheCeilingByItsUptimeAlone(t *testing.T) {
 	start := time.UnixMilli(1_800_000_000_000)
 	env := &carrier{timekeeper{wall: start, asker: asker{view: new(topology.View).Apply(&api.Delta{Version: 1, Format: version.Format6})}}}
-	a := &agent{env: env, ceiling: clustertime.Ceiling{Origin: start.Add(time.Second)}}
-	headroomAfter := func(d time.Duration) time.Duration {
-		for end := env.elapsed + d; env.elapsed < end; env.elapsed += shard.TickInterval {
-			a.carryCeiling(clustertime.At(env))
-		}
-		return a.carryCeiling(clustertime.At(env)).Sub(env.Wall())
-	}
-	if got := headroomAfter(time.Minute); got != 5*time.Second {
-		t.Errorf("after a minute the ceiling is %v above the clock", got)
-	}
-	env.wall = env.wall.Add(10 * time.Second)
-	if got := headroomAfter(time.Minute); got > -5*time.Second {
-		t.Errorf("a minute after a jump of 10 s the ceiling is %v above the clock", got)
+	a := &agent{env: env, ceiling: clustertime.Ceiling{Origin: start}}
+	env.elapsed, env.wall = time.Minute, env.wall.Add(10*time.Second)
+	if got := a.carryCeiling().Sub(start); got != env.Uptime() {
+		t.Errorf("after an uptime of %v the ceiling has moved by %v", env.Uptime(), got)
 	}
 }

@@ -21,3 +21,7 @@ would need each write's hash, and a session could no longer keep just one positi
 **A trial.** `Ancestor.Common` took the account of the child that had kept more. The kept write's token then passed, but so did
 the lost write's, with a page that lacked it. `TestARestoreAcrossASplitRefusesTheTokenOfALostWrite` now holds that. A token with
 its write's hash could mend this for single writes, though not for sessions. That was not built.
+
+**It is a refusal, and no wrong answer.** No page is served, the message says only that the write may have been lost, and waiting does not tell the two histories apart.
+So the known issues list it with the refusals. The same goes for the old transactions that `partial-transactions` cannot name: it states from when on its list is complete,
+and to name them all, every shard would have to keep every transaction's keys for ever.

@@ -79,6 +79,16 @@ class BlockingTest(unittest.TestCase):
         with ledgerline.Client(addresses, timeout=timeout) as db:
             return use(db)
 
+    def test_a_standbys_get_says_how_far_behind_it_is(self) -> None:
+        def get(reply: Any) -> Any:
+            return self.call(self.node(lambda _: reply), lambda db: db.table("t").get(KEY))
+
+        self.assertEqual(get({"record": KEY, "version": 1, "lag_ms": 700}).lag_ms, 700)
+        self.assertIsNone(get({"record": KEY, "version": 1}).lag_ms)
+        with self.assertRaises(ledgerline.NotFound) as absent:
+            get({"error": {"code": "not_found", "message": "none", "lag_ms": 700}})
+        self.assertEqual(absent.exception.lag_ms, 700)
+
     def test_write_all_fetches_old_records_for_as_long_as_some_come(self) -> None:
         def one_at_a_time(body: Any) -> Any:
             time.sleep(0.05)

@@ -11,6 +11,8 @@ export class LedgerlineError extends Error {
   cluster_time_ms?: number;
   /** Which part of a transaction has caused the error, counted from 0. */
   item?: number;
+  /** With NotCurrent, and with a standby's NotFound: how far behind the answer is. */
+  lag_ms?: number;
   /** The refusals of further parts that were found. */
   others: LedgerlineError[] = [];
 

@@ -14,6 +14,8 @@ class Error(Exception):
     """The cluster's time, if a write was refused for the time in its request id."""
     item: int | None = None
     """Which part of a transaction has caused the error, counted from 0."""
+    lag_ms: int | None = None
+    """With NotCurrent, and with a standby's NotFound: how far behind the answer is."""
 
 
 class Invalid(Error):
@@ -125,4 +127,5 @@ def from_reply(detail: dict[str, Any]) -> Error:
     error.retry_after = detail.get("retry_after_ms", 0) / 1000
     error.cluster_time_ms = detail.get("cluster_time_ms")
     error.item = detail.get("item")
+    error.lag_ms = detail.get("lag_ms")
     return error

@@ -25,6 +25,8 @@ class Row:
     record: dict[str, Any]
     version: int | None = None
     """None if the record has only an index's fields. Query with full=True to get one for if_version."""
+    lag_ms: int | None = None
+    """Only from a standby's get: the record may lack the writes of so long before the call."""
 
 
 @dataclass(frozen=True)
@@ -81,7 +83,7 @@ def written_of(reply: Mapping[str, Any]) -> Written:
 
 
 def row_of(reply: Mapping[str, Any]) -> Row:
-    return Row(reply["record"], reply.get("version"))
+    return Row(reply["record"], reply.get("version"), reply.get("lag_ms"))
 
 
 def page_of(reply: Mapping[str, Any]) -> Page:

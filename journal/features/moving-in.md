@@ -23,7 +23,9 @@ None of the alternatives was built.
 - A row of Debezium's snapshot bears the time at which it was read, and the log's position at the snapshot's start. A transaction that commits after
   that start may be earlier by both. Comparing either would lose it, so the log always wins.
 - A log that begins again, as after a failover of MySQL, would have all its changes skipped in silence. So a change that is earlier in the log but
-  over a minute later in time is refused, as are two different changes with one position.
+  over a minute later in time is refused, as are two different changes with one position. MySQL dates a change by the start of its statement, so a slow one made the
+  second import of an earlier change look like that. A key now keeps the latest time of all its changes. The time at which the connector read the change would have done too, but behind a
+  lagging connector a real restart would pass for an overlap. An earlier change that comes for the *first* time after the slow one is still refused, where it should be skipped.
 
 The formats were written from their documentation and from memory, and tested on generated files. Neither DynamoDB nor Debezium was run.
 

@@ -237,6 +237,12 @@ func faultyChanges(s shell) {
 	s.ok(command, "Applied 0 ")
 	s.hasEmails("faults", map[int]string{1: "a"})
 
+	s.Log("MySQL dates a statement by its start, so one that has waited for minutes is no sign that the log has begun again.")
+	given(sourceWrite{3000, 7, "quick"}.event(`"file": "bin.000001", "pos": 4`) + "\n" + sourceWrite{2000, 7, "slow"}.event(`"file": "bin.000001", "pos": 5`))
+	s.ok(command, "Applied 2 ")
+	s.ok(command, "Applied 0 ")
+	s.ok("delete faults id=7", "")
+
 	s.Log("Of two snapshots the later wins, and a change that the log has from before it does too.")
 	snapshot := func(w sourceWrite) string { return strings.Replace(w.ofPostgres(), `"u"`, `"r"`, 1) }
 	s.save("events", []sourceWrite{{20, 3, "later"}, {10, 3, "earlier"}, {20, 4, "read"}}, snapshot)

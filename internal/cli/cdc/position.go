@@ -15,6 +15,9 @@ type Position struct {
 	TimeUs int64 `json:"time_us"`
 	// ReadUs orders such rows among themselves.
 	ReadUs int64 `json:"read_us,omitempty"`
+	// LatestUs, unless 0, is a later time than TimeUs that an earlier change of the key had. MySQL dates a change by the
+	// start of its statement, which may then wait for minutes behind others.
+	LatestUs int64 `json:"latest_us,omitempty"`
 	// Digest stands for the record that it leaves.
 	Digest string `json:"digest"`
 }
@@ -27,13 +30,21 @@ var (
 	errRestarted = errors.New("it is later than this key's last change, but earlier in the source's log; after a failover or a new stream, move in again with a new table")
 )
 
+// after returns the position that a key has once it has taken this change, which follows the last.
+func (p Position) after(last Position) Position {
+	if latestUs := max(last.TimeUs, last.LatestUs); latestUs > p.TimeUs {
+		p.LatestUs = latestUs
+	}
+	return p
+}
+
 // follows reports whether a change comes after the last one that its key has taken.
 func (p Position) follows(last Position) (bool, error) {
 	order := cmp.Or(cmp.Compare(p.TimeUs, last.TimeUs), cmp.Compare(p.ReadUs, last.ReadUs))
 	switch {
 	case p.Sequence != "" && last.Sequence != "":
 		order = cmp.Or(cmp.Compare(len(p.Sequence), len(last.Sequence)), strings.Compare(p.Sequence, last.Sequence))
-		if order <= 0 && last.TimeUs != 0 && p.TimeUs > last.TimeUs+restartAfter.Microseconds() {
+		if order <= 0 && last.TimeUs != 0 && p.TimeUs > max(last.TimeUs, last.LatestUs)+restartAfter.Microseconds() {
 			return false, errRestarted
 		}
 	case p.Sequence != "" || last.Sequence != "":

@@ -57,7 +57,7 @@ func (im *Import) plan(ctx context.Context, changes []*Change) (applied int, _ [
 			}
 		}
 		if later {
-			applied, last, row = applied+1, c, positionRow{digest[:], c.Position}
+			applied, last, row = applied+1, c, positionRow{digest[:], c.after(row.Last)}
 		}
 	}
 	if last == nil {

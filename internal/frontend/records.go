@@ -79,6 +79,10 @@ func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply
 	return pass(ctx, r.Server, api.Grant_SCAN, (*gateway.Gateway).Scan, req)
 }
 
+func (r records) ConsistentScan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	return pass(ctx, r.Server, api.Grant_SCAN, (*gateway.Gateway).ConsistentScan, req)
+}
+
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Query, req)
 }

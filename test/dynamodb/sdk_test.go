@@ -417,6 +417,13 @@ func (r *rig) tokens(t *testing.T) {
 		if page := must(r.Query(t.Context(), &consistent)); page.Count != 1 {
 			t.Fatalf("a consistent page has %v", page.Items)
 		}
+		order["phase"] = s(fmt.Sprint("scanned", i))
+		must(r.PutItem(t.Context(), &dynamodb.PutItemInput{TableName: query.TableName, Item: order}))
+		scan := &dynamodb.ScanInput{TableName: query.TableName, IndexName: query.IndexName, ConsistentRead: new(true)}
+		scan.FilterExpression, scan.ExpressionAttributeValues = query.KeyConditionExpression, item{":p": order["phase"]}
+		if page := must(r.Scan(t.Context(), scan)); page.Count != 1 {
+			t.Fatalf("a consistent scan has %v", page.Items)
+		}
 	}
 	_, err := r.Query(t.Context(), query, dynamodb.WithAPIOptions(smithyhttp.SetHeaderValue("Ledgerline-Token", "damaged")))
 	wantCode(t, err, "ValidationException")

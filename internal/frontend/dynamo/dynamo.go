@@ -81,6 +81,8 @@ type Backend interface {
 	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
 	TransactGet(context.Context, *api.TransactGetRequest) (*api.TransactGetReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	// ConsistentScan is the Scan of an index that reflects every write which was acknowledged before the call.
+	ConsistentScan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
 	// Catalog returns the catalog as it is now, or else an error and the last copy.

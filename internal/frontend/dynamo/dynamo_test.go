@@ -113,6 +113,10 @@ func (f *fake) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*a
 	return &api.TransactGetReply{Results: reply.Results}, err
 }
 
+func (f *fake) ConsistentScan(ctx context.Context, q *api.ScanRequest) (*api.ScanReply, error) {
+	return f.Scan(ctx, q)
+}
+
 func (f *fake) Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error) {
 	return &api.ScanReply{Records: [][]byte{f.item}}, nil
 }

@@ -160,8 +160,6 @@ func (r *reading) checkGlobal() error {
 	return nil
 }
 
-var errConsistentRead = invalid("Consistent reads are not supported on global secondary indexes, except in a query")
-
 // asksEveryShard reports whether a query must be a consistent one. A lookup by a unique value always is.
 func (r *reading) asksEveryShard() bool {
 	return r.ConsistentRead && r.global() && !r.index.Definition.Unique
@@ -538,10 +536,7 @@ func (c *call) scan(r *scanRequest) error {
 		return err
 	}
 	if _, err := c.withTable(q.Table, func(t table) error {
-		if err := first(read.locate(t), t.checkCurrent(r.ConsistentRead)); err != nil || !r.ConsistentRead || !read.global() {
-			return err
-		}
-		return errConsistentRead
+		return first(read.locate(t), t.checkCurrent(r.ConsistentRead))
 	}); err != nil {
 		return err
 	}
@@ -554,9 +549,13 @@ func (c *call) rowsOfScan(r *reading, q *api.ScanRequest, tokens []string) nextR
 	if q.Cursor = cursorIn(q.After); q.Cursor != nil {
 		q.After = nil
 	}
+	scan := c.backend.Scan
+	if r.ConsistentRead && r.global() {
+		scan = c.backend.ConsistentScan
+	}
 	return func(limit, maxBytes uint32) (rows, error) {
 		q.Limit, q.MaxBytes = limit, maxBytes
-		reply, err := c.backend.Scan(c.ctx, q)
+		reply, err := scan(c.ctx, q)
 		if len(q.Tokens) > 0 && !r.global() && asError(err).GetReason() == api.Error_NEEDS_UPGRADE {
 			// Before data format 5 a scan takes no tokens. A table's own shards reflect their writes anyway.
 			q.Tokens = nil

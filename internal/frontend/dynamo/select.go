@@ -216,9 +216,6 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 		if err = first(read.locate(t), t.checkCurrent(r.ConsistentRead)); err == nil {
 			queries, err = s.queries(read.keys[0])
 		}
-		if err == nil && r.ConsistentRead && read.global() && queries == nil {
-			return errConsistentRead
-		}
 		for _, q := range queries {
 			q.Consistent = read.asksEveryShard()
 		}

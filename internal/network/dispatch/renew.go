@@ -43,3 +43,18 @@ func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []st
 	}
 	return all.String(), nil
 }
+
+// ConsistentScan is a Scan with a token for all that its table has now. So its pages and cursors are those of any other.
+func (d *Dispatcher) ConsistentScan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	table, err := tableNamed(d.View(), req.Table)
+	if err != nil {
+		return nil, err
+	}
+	present, err := d.RenewToken(ctx, table.Id, nil)
+	if err != nil {
+		return nil, err
+	}
+	req = req.CloneVT()
+	req.Tokens = append(req.Tokens, present)
+	return d.Scan(ctx, req)
+}

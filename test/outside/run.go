@@ -164,6 +164,9 @@ func (r *run) exercise(ctx context.Context) error {
 	}
 	r.log.Eventf("healed")
 	r.users.finish()
+	if err := r.cluster.AcceptTime(ctx); err != nil {
+		return err
+	}
 	for _, t := range append(slices.Clone(r.tables), r.sleepy) {
 		if err := t.Audit(ctx); err != nil {
 			return err

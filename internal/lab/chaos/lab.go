@@ -191,6 +191,31 @@ func (lab *Lab) Heal() {
 	lab.Revive(lab.All()...)
 }
 
+// Audit first accepts the time, as an operator does, if the catalog's machines can have been off together and deleting is late.
+func (lab *Lab) Audit(ctx context.Context) error {
+	const late = 2 * time.Second
+	accepted := false
+	err := workload.Await(ctx, func(ctx context.Context) error {
+		if lab.Cluster.PowerOffs() < 2 {
+			return nil
+		}
+		if err := lab.whole(ctx); err != nil || lab.status.GetAgreedTimeMs() == 0 || time.Since(time.UnixMilli(lab.status.AgreedTimeMs)) < late {
+			return err
+		}
+		_, err := lab.Admin().Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_AcceptTimeMs{AcceptTimeMs: time.Now().UnixMilli()}})
+		accepted = true
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster did not settle: %w", err)
+	}
+	if accepted {
+		lab.Say("accepted the time")
+		time.Sleep(late)
+	}
+	return lab.Workload.Audit(ctx)
+}
+
 // All lists the nodes.
 func (lab *Lab) All() []int {
 	nodes := make([]int, lab.Size())

@@ -84,6 +84,7 @@ type Cluster struct {
 	ports     ports
 	processes []*process // the latest of each node
 	stopped   bool
+	powerOffs int
 }
 
 // Start starts a cluster, or resumes the one in cfg.Dir, and returns once every
@@ -219,6 +220,16 @@ func (c *Cluster) Kill(i int) { c.process(i).end(syscall.SIGKILL) }
 func (c *Cluster) PowerOff(i int) {
 	c.Kill(i)
 	marker.Remove("", c.process(i).Dir)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.powerOffs++
+}
+
+// PowerOffs counts the calls of PowerOff.
+func (c *Cluster) PowerOffs() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.powerOffs
 }
 
 // Terminate asks a node to stop, and waits until it is gone.

@@ -126,6 +126,15 @@ func (c *Cluster) Heal() error {
 	}
 }
 
+// AcceptTime does so if status asks for it, as it does after all machines have been off.
+func (c *Cluster) AcceptTime(ctx context.Context) error {
+	s, err := c.status()
+	if strings.Contains(strings.Join(s.Notes, " "), "accept-time") {
+		_, err = c.Command(ctx, "accept-time")
+	}
+	return err
+}
+
 // CheckMarkers fails if a node would take every crash for a reboot, which would leave plain restarts untested.
 func (c *Cluster) CheckMarkers() error {
 	s, err := c.status()

@@ -24,6 +24,8 @@ type links struct {
 	polls       atomic.Int32
 	onQueued    atomic.Pointer[func()]
 	interrupted atomic.Bool
+	// arrived, if set, is what the next Poll finds.
+	arrived atomic.Pointer[func()]
 }
 
 func (k *links) Await(timeout time.Duration) {
@@ -36,7 +38,13 @@ func (k *links) OnQueued(f func()) { k.onQueued.Store(&f) }
 
 func (k *links) Interrupt() { k.interrupted.Store(true) }
 
-func (k *links) Poll()                   { k.polls.Add(1) }
+func (k *links) Poll() {
+	k.polls.Add(1)
+	if post := k.arrived.Swap(nil); post != nil {
+		(*post)()
+	}
+}
+
 func (*links) Readable() <-chan struct{} { return nil }
 
 func (k *links) Flush() time.Duration {
@@ -182,6 +190,28 @@ func TestTheSocketsOfEveryStuckLoopAreStillRead(t *testing.T) {
 			if loop.rouse(); time.Since(start) > 20*time.Second {
 				t.Fatal("gave up waiting for a poll")
 			}
+		}
+	}
+}
+
+type setClock struct{ now time.Duration }
+
+func (c *setClock) Now() time.Duration { return c.now }
+func (*setClock) Wall() time.Time      { return time.Time{} }
+
+func TestWhatArrivesDuringALongTurnSharesItsFlush(t *testing.T) {
+	for took, want := range map[time.Duration]string{lookAgainAfter: "first flush ", lookAgainAfter + 1: "first second flush "} {
+		clock, k, order := &setClock{}, &links{}, ""
+		loop := NewLoop(clock)
+		loop.Sockets = k
+		l := loop.NewLane(1, nil, flusher(func() { order += "flush " }))
+		l.Post(func() {
+			order += "first "
+			clock.now += took
+			k.arrived.Store(new(func() { l.Post(func() { order += "second " }) }))
+		})
+		if l.Turn(); order != want {
+			t.Errorf("after an event of %v the turn was %q, want %q", took, order, want)
 		}
 	}
 }

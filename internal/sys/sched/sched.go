@@ -120,6 +120,10 @@ func (l *Lane) Offload(work, done func()) {
 	})
 }
 
+// A turn whose events have taken longer than this reads the sockets once more. What has come meanwhile then shares the
+// turn's packets and its sync, and does not wait for a nap and another turn. journal/speed/what-holds.md has the measurements.
+const lookAgainAfter = 80 * time.Microsecond
+
 // Turn takes one turn, and reports whether there was anything to do.
 func (l *Lane) Turn() bool {
 	l.Writes.spent = 0
@@ -127,18 +131,16 @@ func (l *Lane) Turn() bool {
 	if worked && l.loop.Sockets != nil {
 		l.loop.Sockets.Flush() // The answers to lookups need not wait for the rest of the turn.
 	}
-	events, since := l.posted.take()
-	now := l.Now()
-	l.yieldAt = now + time.Duration(l.loop.slice.Load())
-	l.posts.add((now-since)/2, len(events))
-	l.causes.Waits(cause.Unknown, cause.LaneQueue, len(events), (now-since)/2)
-	for _, f := range events {
-		f()
-		l.Yield()
+	began := l.Now()
+	l.yieldAt = began + time.Duration(l.loop.slice.Load())
+	worked = l.runPosted(began) || worked
+	now := began
+	if l.loop.Sockets != nil && !l.Vital && l.Now()-began > lookAgainAfter {
+		l.loop.Sockets.Poll()
+		worked = l.runUrgent() || worked
+		now = l.Now()
+		worked = l.runPosted(now) || worked
 	}
-	l.posted.done(events)
-
-	worked = worked || len(events) > 0
 	for last := l.timerN; len(l.timers) > 0 && l.timers[0].at <= now && l.timers[0].order <= last; worked = true {
 		l.timers.pop()()
 		l.Yield()
@@ -147,8 +149,21 @@ func (l *Lane) Turn() bool {
 	if worked {
 		l.owner.Flush()
 	}
-	l.fitWriteTime(now)
+	l.fitWriteTime(began)
 	return worked
+}
+
+func (l *Lane) runPosted(now time.Duration) bool {
+	events, since := l.posted.take()
+	waited := max(now-since, 0) / 2
+	l.posts.add(waited, len(events))
+	l.causes.Waits(cause.Unknown, cause.LaneQueue, len(events), waited)
+	for _, f := range events {
+		f()
+		l.Yield()
+	}
+	l.posted.done(events)
+	return len(events) > 0
 }
 
 // Yield runs the urgent events, if they have had to wait for a slice. It may be

@@ -60,11 +60,11 @@ func Pin(cpu int) error {
 	return unix.SchedSetaffinity(0, setOf([]int{cpu}))
 }
 
-// Hurry gives the calling goroutine a thread of its own, which goes ahead of compactions and the collector when it wakes.
+// Hurry gives the calling goroutine a thread of its own, which goes ahead of loops, compactions and the collector when it wakes.
 // It is for threads that work briefly while a request waits. The thread ends with the goroutine, unless that calls release.
 func Hurry() (release func()) {
 	runtime.LockOSThread()
-	lower := raisePriority(unix.Gettid())
+	lower := raisePriority(unix.Gettid(), inUse.Load().lead()+priorityStep)
 	setSlice(shortSlice)
 	return func() {
 		setSlice(0)
@@ -79,8 +79,8 @@ func Hurry() (release func()) {
 // While other threads crowd it out of its part, it may use all CPUs again.
 //
 // The thread also gets a short time slice. That gives it no more CPU, but lets it go ahead of the
-// collector's workers and of compactions when it wakes.
-func confine(part, parts int) (release func()) {
+// collector's workers and of compactions when it wakes. Its priority is raised by lead.
+func confine(part, parts, lead int) (release func()) {
 	cpus := Usable()
 	if len(cpus) < max(parts, 2) {
 		return func() {}
@@ -89,10 +89,12 @@ func confine(part, parts int) (release func()) {
 	whole := setOf(cpus)
 	confinedFrom.Store(whole)
 	own := setOf(cpus[part*len(cpus)/parts : (part+1)*len(cpus)/parts])
+	lower := raisePriority(unix.Gettid(), lead)
 	stop := keepUnlessCrowded(own, whole, func() bool { return rivals.present(whole) })
 	setSlice(shortSlice)
 	return func() {
 		stop()
+		lower()
 		setSlice(0)
 		_ = unix.SchedSetaffinity(0, whole)
 		runtime.UnlockOSThread()

@@ -41,7 +41,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 		var together []int
 		for part := range parts {
 			crowdedParts.Clear()
-			release := confine(part, parts)
+			release := confine(part, parts, 0)
 			together = append(together, Usable()...)
 			release()
 		}
@@ -49,7 +49,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 			t.Errorf("%d parts have %v together, want %v", parts, together, all)
 		}
 	}
-	defer confine(0, len(all)+1)()
+	defer confine(0, len(all)+1, 0)()
 	if got := Usable(); !slices.Equal(got, all) {
 		t.Errorf("with more parts than CPUs a goroutine may run on %v, want %v", got, all)
 	}
@@ -57,7 +57,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 
 func TestAConfinedGoroutinePassesAllCPUsOnToTheNextProgram(t *testing.T) {
 	all := Usable()
-	defer confine(0, 2)()
+	defer confine(0, 2, 0)()
 	if BeforeExec(); !slices.Equal(Usable(), all) {
 		t.Errorf("it would inherit %v, want %v", Usable(), all)
 	}
@@ -119,7 +119,7 @@ func TestAThreadGetsItsPriorityBack(t *testing.T) {
 		got, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
 		return got
 	}
-	before, lower := priority(), raisePriority(unix.Gettid())
+	before, lower := priority(), raisePriority(unix.Gettid(), priorityStep)
 	raised := priority()
 	if lower(); raised < before || priority() != before {
 		t.Errorf("its priority went from %d to %d, and then to %d", before, raised, priority())
@@ -148,5 +148,27 @@ func TestAHurriedThreadPassesItsPriorityToNoLaterWork(t *testing.T) {
 	defer Hurry()()
 	if BeforeExec(); nice() != before {
 		t.Errorf("the next program's nice value would be %d, want %d", nice(), before)
+	}
+}
+
+func TestLoopsGoAheadOnlyBesideAVacantPartAndNeverOfTheSyncer(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer inUse.Store(nil)
+	priorityUntil := func(release func()) int {
+		defer release()
+		got, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
+		return got
+	}
+	usual := priorityUntil(func() {})
+	if len(Usable()) < 2 || priorityUntil(raisePriority(unix.Gettid(), 3*priorityStep)) != usual+3*priorityStep {
+		t.Skip("it takes two CPUs, and the right to raise priorities")
+	}
+	for loops, ahead := range map[int]bool{1: true, 2: false} {
+		places := NewPlaces(2, loops)
+		loop, syncer, toucher := priorityUntil(places.Confine(0)), priorityUntil(Hurry()), priorityUntil(KeepOffLoops())
+		if loop > usual != ahead || syncer <= loop || toucher != usual {
+			t.Errorf("with %d loops on 2 CPUs a loop has priority %d, the syncer %d and other work %d, from %d", loops, loop, syncer, toucher, usual)
+		}
 	}
 }

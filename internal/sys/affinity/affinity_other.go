@@ -17,7 +17,7 @@ func Pin(int) error { return errors.ErrUnsupported }
 func Hurry() (release func()) { return func() {} }
 
 // confine does nothing here.
-func confine(_, _ int) (release func()) { return func() {} }
+func confine(_, _, _ int) (release func()) { return func() {} }
 
 // BeforeExec does nothing here.
 func BeforeExec() {}

@@ -59,7 +59,7 @@ func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop fun
 			given = wanted
 			_ = unix.SchedSetaffinity(thread, wanted) // It is only for speed.
 			if lower(); wanted == whole {
-				lower = raisePriority(thread)
+				lower = raisePriority(thread, priorityStep)
 			}
 		}
 	}
@@ -93,14 +93,15 @@ func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop fun
 }
 
 // raisePriority puts a thread ahead of compactions and the collector, if the process is allowed to, until lower is
-// first called. Where CPUs are short, those can wait and requests cannot.
-func raisePriority(thread int) (lower func()) {
-	const steps = 5
+// first called. Where CPUs are short, those can wait and requests cannot. It makes do with less if its limit is lower.
+func raisePriority(thread, by int) (lower func()) {
 	attr, err := unix.SchedGetAttr(thread, 0)
-	if err != nil || unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)-steps) != nil {
-		return func() {}
+	for ; err == nil && by > 0; by -= priorityStep {
+		if unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)-by) == nil {
+			return sync.OnceFunc(func() { _ = unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)) })
+		}
 	}
-	return sync.OnceFunc(func() { _ = unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)) })
+	return func() {}
 }
 
 // timeWaited returns how long a thread has waited for a CPU in all, or 0 if the kernel does not say.

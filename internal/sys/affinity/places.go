@@ -19,6 +19,8 @@ const (
 	moveInterval = 100 * time.Millisecond
 	// There is a vacant part for every so many loops, if there are CPUs for that.
 	loopsPerVacancy = 4
+	// So many nice values give a thread three times the weight.
+	priorityStep = 5
 )
 
 // Places gives each of a node's loops its own part of the CPUs. It is safe for concurrent use.
@@ -31,13 +33,24 @@ type Places struct {
 	movedAt time.Duration
 }
 
-// NewPlaces divides some CPUs among some loops.
+// NewPlaces divides some CPUs among some loops. Hurry and KeepOffLoops go by the latest.
 func NewPlaces(cpus, loops int) *Places {
 	p := &Places{loads: make([]float64, loops)}
 	for part := range loops + max(min(cpus-loops, (loops+loopsPerVacancy-1)/loopsPerVacancy), 0) {
 		p.parts = append(p.parts, part)
 	}
+	inUse.Store(p)
 	return p
+}
+
+// lead is how far the loops' priority is raised. A busy loop that shares its CPU evenly with one of the collector's workers falls
+// behind by half of the time that those mark. But without a vacant part the loops could starve them, and the engine too.
+// journal/speed/what-holds.md has the measurements.
+func (p *Places) lead() int {
+	if p == nil || len(p.parts) == len(p.loads) {
+		return 0
+	}
+	return 2 * priorityStep
 }
 
 // Report takes the share of the time for which a loop has lately worked, and reports whether it must move.
@@ -61,13 +74,12 @@ func (p *Places) partAt(i int) int {
 	return p.parts[i]
 }
 
-// inUse is the Places by which a loop of this process was last confined.
+// inUse is the latest Places of this process.
 var inUse atomic.Pointer[Places]
 
 // Confine keeps the calling goroutine on a loop's present part, until it calls release.
 func (p *Places) Confine(loop int) (release func()) {
-	inUse.Store(p)
-	return confine(p.partAt(loop), len(p.parts))
+	return confine(p.partAt(loop), len(p.parts), p.lead())
 }
 
 // KeepOffLoops keeps the calling goroutine on a vacant part, if there is one, until it calls release.
@@ -76,5 +88,5 @@ func KeepOffLoops() (release func()) {
 	if p == nil {
 		return func() {}
 	}
-	return confine(p.partAt(len(p.parts)-1), len(p.parts))
+	return confine(p.partAt(len(p.parts)-1), len(p.parts), 0)
 }

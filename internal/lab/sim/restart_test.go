@@ -63,6 +63,31 @@ func TestAProcessThatMissedATableServesItWithOnePartner(t *testing.T) {
 	}
 }
 
+// The copy takes writes together with one other machine. The original then wakes beside the third, and neither has those.
+func TestAHungMachineMakesNoMajorityOnceItsCopyHasRejoined(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		m, others := w.machines[0], w.machines[1:]
+		load.startClients()
+		w.sleep(time.Second)
+		m.twin = &twin{disk: m.image(), marker: &marker.Marker{}}
+		m.swapTwins()
+		w.awaitRejoined()
+		cutOff := func(m *machine, d time.Duration) {
+			w.cut(m.String()+" is cut off", d, func(from, to *machine) bool { return from == m || to == m })
+		}
+		cutOff(others[0], 3*time.Second)
+		w.sleep(3 * time.Second)
+		cutOff(others[1], 6*time.Second)
+		m.swapTwins()
+		w.sleep(6 * time.Second)
+		m.swapTwins()
+		m.twin = nil
+		w.recovers(load)
+	}
+}
+
 // The original holds no replica when it hangs, so nothing fences it. If it took the replicas of its copy for new, both would vote.
 func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
 	t.Parallel()

@@ -40,4 +40,7 @@ So there are two cases, and the first form of this change, which only added pati
 
 The counts include the seconds of learning. **The price** shows in the light run: with CPU to spare, an election at each stall gave writes a shorter tail than waiting does. And among noise a frozen leader is missed only after 0.35 to 1 s.
 
+**The first version overlooked a starved node.** In a worst hour whose host withheld a tenth of the CPU, the node with a fifth of its CPU was found sick only after 41 s, and 98,000 calls failed meanwhile.
+The quick rule for late lanes was off among noise. We also take it that its own fifth and the stolen tenth made it count as busy. Lanes that stay 100 ms behind for a second now suffice, whatever is stolen. That was not run on such a host again.
+
 In the simulation, three noisy nodes moved 17 leaders in 20 s without these rules, and none with them. The rules for robbed nodes have only tests of the monitor and the policy, with the machines' levels.

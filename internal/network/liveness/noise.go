@@ -10,7 +10,7 @@ import "time"
 // included, lose much. One slow node therefore makes no noise. Among noise:
 //
 //   - heartbeats are not fast, and a peer may be silent for twice as long as any lately was;
-//   - a node is sick only if it stays slow for seconds, or is robbed: its host takes far more from it than theirs do from
+//   - a node is sick only if it stays slow for seconds, is starved, or is robbed: its host takes far more from it than theirs do from
 //     the peers. That lasts for minutes, with lulls, so it then rests for longer;
 //   - a late lane gives load away later, and a detour is taken later (packages leadership and detour).
 //
@@ -27,6 +27,8 @@ const (
 	// A node is robbed if its stolen time, as a mean over so many windows, passes its best peer's by the margin. Up to
 	// that it still leads better than peers with half as much work again.
 	robbedWindows, robbedMargin = 8, 300_000
+	// A lane catches up between two stalls. One that has stayed the first of these behind for the second is starved, even among noise.
+	noisyLaneDelay, noisyStarvedTime = 100 * time.Millisecond, time.Second
 	// A node that is sick among noise stays so for this long after it was last slow.
 	noisyRest = 30 * time.Second
 	// Among noise a peer may be silent for up to so many times the usual silence.

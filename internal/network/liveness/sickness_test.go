@@ -375,3 +375,18 @@ func TestAmongNoiseARobbedNodeIsSoonSickAndStaysSoThroughALull(t *testing.T) {
 		t.Error("only the second, which may not be sick too, should know that it is robbed")
 	}
 }
+
+// What it uses and what is stolen add up to a busy node's share.
+func TestAmongNoiseAStarvedNodeIsSickAfterASecond(t *testing.T) {
+	w := newWard(3)
+	for _, p := range w.nodes {
+		p.stolen = 100_000
+	}
+	w.expect(t, 10*time.Second)
+	starved := w.nodes[1]
+	starved.cpuShare, starved.late = 0.2, 300*time.Millisecond
+	w.expect(t, noisyStarvedTime)
+	if w.expect(t, 3*Interval, starved.id); !starved.swamped {
+		t.Error("its peers would wait for its hand-overs")
+	}
+}

@@ -29,6 +29,8 @@ RUNTIME_EDITS = [
     ("proc.go", "usleep(delay)", "usleep(uint32(RealWait(int64(delay))))"),
 ]
 EDITS = [
+    # The kernel dates files by the real clock, so after a power cut every log would seem to have been rewritten later.
+    ("storage/fingerprint/identify_linux.go", "func DatesChanges(dir string) bool {", "@ if probe.PowerCut { return false };"),
     (
         "storage/marker/open_linux.go",
         "func Uptime() time.Duration {",

@@ -9,6 +9,7 @@ import json
 import mmap
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -73,6 +74,7 @@ def parse_arguments() -> argparse.Namespace:
     ]:
         parser.add_argument("--" + name, type=type(default), default=default, help=meaning)
     parser.add_argument("--by-status", action="store_true", help="add that index, with both of its values spread")
+    parser.add_argument("--power-cut", action="store_true", help="reboot every machine a second after measuring begins")
     return parser.parse_args()
 
 
@@ -94,7 +96,20 @@ def connections() -> int:
     return int(values[names.index("CurrEstab")]) // 2
 
 
-def measure(args: argparse.Namespace, clock: SlowClock) -> int:
+def cut_power(dev: subprocess.Popen[bytes]) -> None:
+    """Kills every node, removes what the machines' memory knew of their disks, and starts the nodes again."""
+    nodes = json.loads((CLUSTER / "cluster.json").read_text())["nodes"]
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    dev.kill()
+    time.sleep(2)  # Their ports and locks are freed.
+    shutil.rmtree(f"/dev/shm/ledgerline-{os.getuid()}", ignore_errors=True)
+    for node in nodes:
+        with Path(node["log"]).open("a") as log:
+            subprocess.Popen(node["argv"], stdout=log, stderr=log)  # It ends with the namespace.
+
+
+def measure(args: argparse.Namespace, clock: SlowClock, cluster: subprocess.Popen[bytes]) -> int:
     """Loads the data and runs the mix. Returns the most connections that were open."""
     addresses = ",".join(node["grpc"] for node in json.loads((CLUSTER / "cluster.json").read_text())["nodes"][:3])
 
@@ -119,6 +134,9 @@ def measure(args: argparse.Namespace, clock: SlowClock) -> int:
         f" --duration {args.seconds}s --warmup {args.warmup}s --json {args.results}/bench.json {args.bench_flags}",
         name="generator",
     )
+    if args.power_cut:
+        clock.sleep(begin + 1 - clock.now())
+        cut_power(cluster)
     most = 0
     while generator.poll() is None:
         time.sleep(0.5)
@@ -130,10 +148,11 @@ def main(args: argparse.Namespace) -> None:
     PROBES.mkdir()
     args.results.mkdir(parents=True)
     os.environ.update(PROBE_DIR=str(PROBES), PROBE_SYNC_US=str(args.sync_us), PROBE_LANE_LOAD=str(args.lane_load))
+    os.environ["PROBE_POWER_CUT"] = "1" if args.power_cut else ""
     clock = SlowClock(PROBES / "clock", args.slow_setup)
     cluster = start_cluster(args)
     try:
-        settings = vars(args) | {"connections": measure(args, clock)}
+        settings = vars(args) | {"connections": measure(args, clock, cluster)}
         (args.results / "run.json").write_text(json.dumps(settings, default=str))
     finally:
         shutil.copytree(PROBES, args.results, dirs_exist_ok=True)

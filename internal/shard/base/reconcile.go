@@ -46,6 +46,9 @@ func (l *leader) beginReconciling() {
 	l.reconciling.tick()
 }
 
+// Pinned implements shard.Pinner. A successor would wait for the leases all over again.
+func (l *leader) Pinned() bool { return l.reconciling != nil && l.reconciling.holding }
+
 func (r *reconciliation) end() {
 	l := r.leader
 	l.reconciling = nil

@@ -89,3 +89,17 @@ One product remains: every node sorts and saves its whole copy after each change
 `network/keepalive` is from 40ab17a, where leaders that returned after a cut had failed 4,500 requests while they dialled. There every node always probed its counterparts, which would undo a rest.
 So a node keeps its links only while it applies a hundred commands a second. Our first form counted any busy second, and an idle cluster then probed for a minute after each new index.
 It links to preferred leaders only, so two shards that fail over together still dial each other. On one machine a dial is too quick to show a gain.
+
+## 300 nodes with CPU to spare
+
+The runs above were short of CPU, so we slowed every clock tenfold (`bench/scale/run.py --nodes 300 --slow 10 --slow-setup 5 --seconds 19 --warmup 0 --rate 1000 --power-cut --bench-flags '--seconds --timeout 1s'`).
+That leaves the timers, and about as much CPU as 60 cores have. The data was 35,000 records in memory, so no log took long to replay. Each figure is one run, and counts whole seconds from the kill to the first in which no call failed.
+
+| Nodes | Before | With the leader pinned |
+|--:|--:|--:|
+| 45, three times slower | 10 | 6 |
+| 300 | 9 | 7 |
+
+- **3 s** go to the start, to the catalog's poll, which listens for 2 s, and to the elections. Accounts serve from then on.
+- **2.5 s** go to the orders' leases, which their shards let run out. Both waits are rules of safety.
+- **The rest was a hand-over.** A shard that another than its preferred leader had won went back after 2 s, just before its wait had ended, and the next leader began that again. A leader now stays until then.

@@ -18,6 +18,7 @@ IMPORTS = {
     "probe.": MODULE + "sys/probe",
     "blocking.": MODULE + "sys/blocking",
     "runtime.": "runtime",
+    "os.": "os",
 }
 
 # Each edit is a file, some text in it, and what takes its place. There, @ stands for that text.
@@ -30,7 +31,11 @@ RUNTIME_EDITS = [
 ]
 EDITS = [
     # The kernel dates files by the real clock, so after a power cut every log would seem to have been rewritten later.
-    ("storage/fingerprint/identify_linux.go", "func DatesChanges(dir string) bool {", "@ if probe.PowerCut { return false };"),
+    (
+        "storage/fingerprint/identify_linux.go",
+        "func DatesChanges(dir string) bool {",
+        '@ if os.Getenv("PROBE_POWER_CUT") != "" { return false };',
+    ),
     (
         "storage/marker/open_linux.go",
         "func Uptime() time.Duration {",

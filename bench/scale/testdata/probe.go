@@ -38,8 +38,6 @@ var (
 	SyncTime time.Duration
 	// LaneLoad is the least that a shard is told of its lane's load, since work takes next to no time by the slow clock.
 	LaneLoad float64
-	// PowerCut says that the run has one.
-	PowerCut = os.Getenv("PROBE_POWER_CUT") != ""
 	// BootedAt is the slow clock's time of day when its monotonic time was 0.
 	BootedAt int64
 )

@@ -479,6 +479,9 @@ func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
 		if second.process.host.WasAbsent() && third.process.host.WasAbsent() {
 			continue // The two would rightly wait for the first, and begin no term between.
 		}
+		if second.lastTerm(id) < term || third.lastTerm(id) < term {
+			continue // So would one that is killed before it has recovered from the reboot.
+		}
 		staged++
 		second.crash(false)
 		third.crash(false)

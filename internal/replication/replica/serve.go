@@ -21,6 +21,9 @@ const (
 	// maxOpen bounds a replica's unanswered requests, and with them every list
 	// of waiters in its Leader. Clients share these places by the rule of package quota.
 	maxOpen = 8192
+	// An index shard has so many more for its sources' changes and marks. If queries could crowd those out, it
+	// would fall behind and check every row, so that it stayed full. See journal/indexes/hot-merchant.md.
+	placesForSources = maxOpen / 2
 	// A replica that knows no leader holds a request for this long. Then the
 	// caller had better ask elsewhere: this replica may be the one cut off.
 	maxPark = 300 * time.Millisecond
@@ -187,7 +190,8 @@ func (r *replica) releaseParked() {
 
 // takePlace counts a request in, if there is room for it.
 func (r *replica) takePlace(req *shard.Request) bool {
-	if !r.hasPlaces(req.Account, 1) {
+	feedsIndex := req.GetFeed() != nil || req.GetIntent().GetMark()
+	if spare := feedsIndex && r.open() < maxOpen+placesForSources; !spare && !r.hasPlaces(req.Account, 1) {
 		if !r.worthSweeping() {
 			return false
 		}

@@ -121,3 +121,22 @@ func TestQueuesForgetRequestsThatHaveEnded(t *testing.T) {
 func rejoined() *rejoin.Machine {
 	return rejoin.New(rejoin.Config{Self: 1, Record: rejoin.OpenRecord(nil, &wire.ReplicaMeta{})})
 }
+
+func TestAShardThatIsFullOfQueriesStillTakesItsSourcesChanges(t *testing.T) {
+	l := new(sched.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
+	r.inquiry.r = r
+	fill := func(body *wire.Request) (taken int) {
+		for ; ; taken++ {
+			req := shard.NewRequest(body, shard.Address{Node: 2, Shard: 3}, time.Hour, func(*wire.Reply) {})
+			if r.serve(req); req.Answered() {
+				return taken
+			}
+		}
+	}
+	relayed := &wire.Request{Op: &wire.Request_Relay{Relay: &wire.Relay{}}}
+	if queries, pushes := fill(relayed), fill(&wire.Request{Op: &wire.Request_Feed{Feed: &wire.Feed{}}}); queries != maxOpen || pushes != maxOpen/2 {
+		t.Errorf("it took %d queries, and then %d pushes", queries, pushes)
+	}
+}

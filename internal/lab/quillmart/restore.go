@@ -150,6 +150,7 @@ func (r restorer) ownRecords(table *api.Table, from, to int64, doc func(id int64
 
 // awaitRows returns once a table's shards count so many records. It waits for ever for a part that has died.
 func (r restorer) awaitRows(ctx context.Context, name string, rows int64) error {
+	counts := map[api.ShardID]int64{} // Among hundreds of shards, some are always between leaders, and have no count.
 	for began, logged := time.Now(), time.Now(); ; time.Sleep(min(pollInterval+time.Since(began)/10, 2*time.Second)) {
 		table, err := r.find(ctx, name)
 		if err != nil || !table.GetRestoring() {
@@ -159,7 +160,8 @@ func (r restorer) awaitRows(ctx context.Context, name string, rows int64) error 
 		status, _ := r.loader.Status(ctx, &api.StatusRequest{}) // It is asked again.
 		for _, s := range status.GetShards() {
 			if s.Shard.Table == table.Id && topology.Has(table.Ranges, s.Shard.Id) {
-				count += int64(s.Rows)
+				counts[s.Shard.Id] = max(counts[s.Shard.Id], int64(s.Rows))
+				count += counts[s.Shard.Id]
 			}
 		}
 		if count == rows {

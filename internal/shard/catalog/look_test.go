@@ -2,11 +2,39 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
+
+func TestEndlessStatusesCostALargeClusterFewHeartbeats(t *testing.T) {
+	const nodes, seconds = 600, 3
+	w := newWorld(t, nodes)
+	sequences := func() (sum uint64) {
+		for _, c := range w.leader.(*leader).roll.contacts {
+			sum += c.sequence
+		}
+		return sum
+	}
+	before := sequences()
+	var replies []**wire.Reply
+	for range seconds * time.Second / shard.TickInterval {
+		replies = append(replies, w.send(&wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}))
+		w.run(shard.TickInterval)
+	}
+	if rate := (sequences() - before) / seconds; rate > 3000 {
+		t.Errorf("the catalog got %d heartbeats a second", rate)
+	}
+	w.run(time.Second)
+	for _, reply := range replies {
+		if status := (*reply).GetCatalog().GetStatus(); status == nil || len(status.Problems) > 0 {
+			t.Fatalf("the problems are %q", status.GetProblems())
+		}
+	}
+}
 
 func TestAStatusOutlivesAShardThatGainsAMemberAfterItsRollCall(t *testing.T) {
 	viewWith := func(members ...*api.Member) *topology.View {

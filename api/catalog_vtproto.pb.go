@@ -181,6 +181,7 @@ func (m *APIKey) CloneVT() *APIKey {
 	r.Rate = m.Rate
 	r.Suspended = m.Suspended
 	r.Followed = m.Followed
+	r.SuspendedByBackup = m.SuspendedByBackup
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -470,6 +471,7 @@ func (m *Following) CloneVT() *Following {
 	r.Follower = m.Follower
 	r.Promoting = m.Promoting
 	r.ApplyingUs = m.ApplyingUs
+	r.WholeInEra = m.WholeInEra
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([]*ReachedCut, len(rhs))
 		for k, v := range rhs {
@@ -1406,6 +1408,9 @@ func (this *APIKey) EqualVT(that *APIKey) bool {
 	if this.Followed != that.Followed {
 		return false
 	}
+	if this.SuspendedByBackup != that.SuspendedByBackup {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1921,6 +1926,9 @@ func (this *Following) EqualVT(that *Following) bool {
 		}
 	}
 	if this.ApplyingUs != that.ApplyingUs {
+		return false
+	}
+	if this.WholeInEra != that.WholeInEra {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3289,6 +3297,18 @@ func (m *APIKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendedByBackup {
+		i--
+		if m.SuspendedByBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Followed {
 		i--
 		if m.Followed {
@@ -4231,6 +4251,12 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WholeInEra != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WholeInEra))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.ApplyingUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyingUs))
@@ -6211,6 +6237,9 @@ func (m *APIKey) SizeVT() (n int) {
 	if m.Followed {
 		n += 3
 	}
+	if m.SuspendedByBackup {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6564,6 +6593,9 @@ func (m *Following) SizeVT() (n int) {
 	}
 	if m.ApplyingUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApplyingUs))
+	}
+	if m.WholeInEra != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8502,6 +8534,26 @@ func (m *APIKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Followed = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedByBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendedByBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10823,6 +10875,16 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeInEra", wireType)
+			}
+			m.WholeInEra = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WholeInEra = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -294,7 +294,7 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 		return err
 	}
 	// An old cut is applied again if a table has lost writes, or an index has failed.
-	moves := m.ThroughUs > fromUs || following.ApplyingUs != 0 || f.needsMending(view)
+	moves := m.ThroughUs > fromUs || topology.MayHavePartOfACut(view) || f.needsMending(view)
 	if moves {
 		if err := f.note(ctx, &api.StandbyStep{ApplyingUs: m.ThroughUs}); err != nil {
 			return err

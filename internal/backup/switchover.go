@@ -159,6 +159,9 @@ func checkWhole(ctx context.Context, c *client.Client, view *topology.View) erro
 	if following.ApplyingUs != 0 {
 		return fmt.Errorf("the standby may have only a part of the changes up to %s, and so parts of transactions", archive.Moment(following.ApplyingUs))
 	}
+	if topology.MayHavePartOfACut(view) {
+		return errors.New("the standby has had a power cut or a restore since its last cut, and may have a part of a later one")
+	}
 	tokens, err := loadTokens(ctx, c, following.Follower)
 	if err != nil {
 		return err

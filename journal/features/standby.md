@@ -51,6 +51,8 @@ record, which the engine does not keep. The one call that promises an instant, t
 | A new call with the other side's `ClientRequestToken` is made twice. | Its result comes along with its changes: see below. |
 | After lost writes the first cluster served beside duplicates. The standby's index failed on them, so it dropped all its tables, again and again. | An index that fails over duplicates is made again as a rebuild, which serves beside them. Not at once: a rebuild holds up the changes until it is ready. A failure drops only its own table. |
 | A standby that had lost every copy of a shard was told to drop the table, and refused that. | It takes the drop while all nodes of a shard are down, and does not retire the name. |
+| A key that the first cluster had suspended and enabled again stayed suspended. | The standby notes whose suspension it is. |
+| If only the standby's catalog was set back, `promote --without-backup` took a part of a cut for a whole one. | A cut counts as whole only in the catalog era in which that was noted. So after a power cut the follower must take one step first. |
 | Fresh writes just after a promotion were `invalid`. A client marks its own second try as a retry, and one that goes by way of another node. | Such a try also says that it was only ever sent to this cluster. |
 
 ## Receipts

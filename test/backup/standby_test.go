@@ -471,6 +471,24 @@ func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
 	s.has("accounts", p.read("accounts"))
 }
 
+// The catalog's disks may be older than the shards', and know nothing of a cut of which those have a part.
+func TestAStandbyWhoseCatalogMayBeSetBackIsNotPromotedWithoutItsBackup(t *testing.T) {
+	p := smallPair(t)
+	stop := p.follow(p.place, backup.FollowOptions{})
+	p.catchUp()
+	p.check(stop())
+	p.standby.copyDisks()() // To the catalog, that is the same.
+	_, err := p.promote(backup.PromoteOptions{WithoutBackup: true})
+	p.refused(err, "may have a part of a later one")
+
+	p.reachedUs.Store(0)
+	stop = p.follow(p.place, backup.FollowOptions{})
+	eventually(t, "the follower has taken a step", func() bool { return p.reachedUs.Load() != 0 })
+	p.check(stop())
+	_, err = p.promote(backup.PromoteOptions{WithoutBackup: true})
+	p.check(err)
+}
+
 // A caller's clock may be 15 s fast, so its id can be later than the promotion.
 func TestATransactionThatIsRetriedAcrossAPromotionIsNotMadeTwice(t *testing.T) {
 	p := smallPair(t)
@@ -581,6 +599,16 @@ func TestAPIKeysAndTheirRevocationsComeAlong(t *testing.T) {
 	p.catchUp()
 	s.takesKeys(true, own, namesake, later)
 	s.takesKeys(false, old, leaked)
+
+	t.Log("A suspension comes along, and so does its end.")
+	p.alter(&api.AlterRequest{Change: &api.AlterRequest_SuspendApiKeys{SuspendApiKeys: true}})
+	p.catchUp()
+	s.takesKeys(false, namesake, later)
+	for _, name := range []string{"app", "later"} {
+		p.alter(&api.AlterRequest{Change: &api.AlterRequest_EnableApiKey{EnableApiKey: name}})
+	}
+	p.catchUp()
+	s.takesKeys(true, own, namesake, later)
 
 	t.Log("The first cluster becomes the standby, and loses the keys that the second has revoked.")
 	_, err := backup.Demote(t.Context(), p.Client, p.place, p.place.String(), backup.Options{})

@@ -18,6 +18,12 @@ func LastCutUs(f *api.Following) int64 {
 	return 0
 }
 
+// MayHavePartOfACut reports whether a standby is between two cuts, or its catalog may have been set back to before one was begun.
+func MayHavePartOfACut(v *View) bool {
+	f := v.Role().GetFollowing()
+	return f != nil && (f.ApplyingUs != 0 || f.WholeInEra != v.History().CatalogEra())
+}
+
 // StandbyLag returns for how long before now the tables of a standby, or of a demoted cluster, may lack the other cluster's
 // writes. An index that is itself behind its table has only the cuts which the table had reached by then.
 // It always has the first, since it was built from that.

@@ -64,7 +64,7 @@ func (l *leader) suspendAPIKeys(e *edit, meant bool, outcome *wire.AlterOutcome)
 	}
 	for _, key := range l.ahead.APIKeys() {
 		key = key.CloneVT()
-		key.Suspended = true
+		key.Suspended, key.SuspendedByBackup = true, false
 		e.apiKeys[key.Id], outcome.Version = key, e.version
 	}
 	l.term.Log().Info("API keys suspended", "count", len(l.ahead.APIKeys()))
@@ -76,7 +76,7 @@ func (l *leader) enableAPIKey(e *edit, name string) *api.Error {
 	if key == nil {
 		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", name)
 	}
-	key.Suspended = false
+	key.Suspended, key.SuspendedByBackup = false, false
 	e.apiKeys[key.Id] = key
 	l.term.Log().Info("API key enabled", "name", name)
 	return nil

@@ -48,10 +48,13 @@ func (l *leader) followKeys(e *edit, keys []*api.APIKey) *api.Error {
 			l.term.Log().Info("API key revoked, as in the backup", "name", had.Name)
 			continue
 		}
-		// A suspension may be this cluster's own, so only an operator ends it.
-		if names[had.Name] = true; key != nil && (!had.Followed || key.Rate != had.Rate || key.Suspended && !had.Suspended) {
-			next := e.apiKey(had.Id)
-			next.Followed, next.Rate, next.Suspended = true, key.Rate, key.Suspended || had.Suspended
+		if names[had.Name] = true; key == nil {
+			continue
+		}
+		next, own := had.CloneVT(), had.Suspended && !had.SuspendedByBackup // Only an operator ends this cluster's own suspension.
+		next.Followed, next.Rate, next.Suspended, next.SuspendedByBackup = true, key.Rate, own || key.Suspended, !own && key.Suspended
+		if !next.EqualVT(had) {
+			e.apiKeys[had.Id] = next
 		}
 	}
 	if len(names)+len(wanted) > maxAPIKeys {
@@ -64,7 +67,7 @@ func (l *leader) followKeys(e *edit, keys []*api.APIKey) *api.Error {
 		}
 		e.last.ApiKey++
 		added := key.CloneVT()
-		added.Id, added.Followed = e.last.ApiKey, true
+		added.Id, added.Followed, added.SuspendedByBackup = e.last.ApiKey, true, key.Suspended
 		for n := 2; names[added.Name]; n++ {
 			added.Name = fmt.Sprintf("%.240s-%d", key.Name, n)
 		}

@@ -57,8 +57,8 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 		return roleChanged()
 	}
 	role := e.role()
-	if next.Cuts, next.ApplyingUs = nil, 0; next.Backup == role.Following.GetBackup() {
-		next.Cuts, next.ApplyingUs = role.Following.Cuts, role.Following.ApplyingUs
+	if next.Cuts, next.ApplyingUs, next.WholeInEra = nil, 0, 0; next.Backup == role.Following.GetBackup() {
+		next.Cuts, next.ApplyingUs, next.WholeInEra = role.Following.Cuts, role.Following.ApplyingUs, role.Following.WholeInEra
 	}
 	if role.Demotion != nil { // The other cluster has had these keys, and may have revoked some since.
 		for _, key := range l.ahead.APIKeys() {
@@ -105,7 +105,7 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	old := l.ahead.Role()
 	following, tables := old.GetFollowing(), standbyTables(l.ahead)
-	switch partial := following.GetApplyingUs() != 0 || len(following.GetCuts()) == 0 || slices.ContainsFunc(tables, (*api.Table).GetRestoring); {
+	switch partial := topology.MayHavePartOfACut(l.ahead) || len(following.GetCuts()) == 0 || slices.ContainsFunc(tables, (*api.Table).GetRestoring); {
 	case following == nil && old.GetDemotion() == nil:
 		if c.GetEpoch()+1 == old.GetEpoch() { // The caller asks again, since it got no answer.
 			return nil
@@ -223,7 +223,7 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 	case step.ApplyingUs >= begunUs:
 		f.ApplyingUs = step.ApplyingUs
 	case step.CutUs >= begunUs:
-		f.ApplyingUs = 0
+		f.ApplyingUs, f.WholeInEra = 0, l.ahead.History().CatalogEra()
 	}
 	change.Delta = e.delta()
 	l.propose(change, func() { answer(r, &wire.CatalogReply{}) })

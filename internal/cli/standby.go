@@ -104,7 +104,7 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 				r.say("The other cluster was not demoted, and any later writes are only there. Keep it from its clients, and demote it when you can.")
 			}
 			if !promoted.TokensFrom.IsZero() {
-				r.say("Tables that were restored here just now refuse DynamoDB's transactions until %s, since they lack the earlier tokens.", moment(promoted.TokensFrom))
+				r.say("Some tables refuse DynamoDB's transactions until %s, since the tokens of earlier ones have not come along.", moment(promoted.TokensFrom))
 			}
 			r.say("Now back up this cluster, with `ledgerline backup --follow`.")
 		})

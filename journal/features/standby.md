@@ -66,6 +66,7 @@ its id and digest, and the follower has the record's shard keep those as a resul
 | A later change of the same cut replaces the record | Receipts are taken from all changes, and not only from each key's last. |
 | A check | It has no change, and its result is empty anyway. One result shows that the whole has committed. |
 | A delete that finds no record | It is captured as a delete, which feeds leave out. Otherwise its repeat would delete a record that was made since. |
+| `--accept-partial-cut` | Records come before their receipts, and a tester saw 1,042 of 1,358 transactions count twice. Such a promotion now refuses as in the last case. |
 | Only checks | They are made again, which changes nothing. |
 | A long backlog | A receipt is left out once its token is too old, or it would swallow a call that uses the token anew. |
 | Transactions from before the table was restored | They have no receipts. The backup notes the table's latest stamp, and the promoted table refuses stamped transactions until 12.5 minutes after that. `promote` says so. |

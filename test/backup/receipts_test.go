@@ -86,6 +86,22 @@ func TestTokensAreRefusedWhileATableMayShowATransactionWithoutItsReceipt(t *test
 	p.standby.counts(1, 1)
 }
 
+// The records of a cut may have come without their receipts.
+func TestTokensAreRefusedAfterAPromotionInTheMiddleOfACut(t *testing.T) {
+	p := smallPair(t)
+	stop := p.follow(withheld{p.place, "accounts"}, backup.FollowOptions{})
+	p.catchUp()
+	p.transactsByToken("", "in the cut", increment(1))
+	p.cut()
+	p.warned(errFaulty.Error())
+	p.check(stop())
+	promoted, err := p.promote(backup.PromoteOptions{WithoutBackup: true, AcceptPartialCut: true})
+	if p.check(err); time.Until(promoted.TokensFrom) < 10*time.Minute {
+		t.Errorf("tokens are said to be refused until %v", promoted.TokensFrom)
+	}
+	p.standby.transactsByToken("none with a token is taken until", "in the cut", increment(1))
+}
+
 func TestAFeedShowsNoReceipt(t *testing.T) {
 	p := smallPair(t)
 	p.alter(&api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: &api.SetChanges{Table: "accounts", Retention: &api.ChangeRetention{KeepS: 60}}}})

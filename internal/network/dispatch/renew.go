@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,12 +47,17 @@ func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []st
 
 // ConsistentScan is a Scan with a token for all that its table has now. So its pages and cursors are those of any other.
 func (d *Dispatcher) ConsistentScan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	table, err := tableNamed(d.View(), req.Table)
-	if err != nil {
-		return nil, err
+	var table *api.Table
+	if err := d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) (err error) {
+		table, err = tableNamed(view, req.Table)
+		return err
+	}); err != nil {
+		return nil, WithCause(ctx, err)
 	}
 	present, err := d.RenewToken(ctx, table.Id, nil)
-	if err != nil {
+	if now := d.View().TableNamed(req.Table); err != nil && now != nil && now.Id != table.Id { // The view was from before it was made again.
+		return d.ConsistentScan(ctx, req)
+	} else if err != nil {
 		return nil, err
 	}
 	req = req.CloneVT()

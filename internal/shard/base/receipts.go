@@ -16,7 +16,7 @@ import (
 // Most retries say that they are retries, and their ids have the time of the first try. Those are refused if that is early enough.
 // A stamped transaction cannot be told in that way, since a new call may repeat a ClientRequestToken of DynamoDB. So each of
 // its changes is captured with a receipt, which the standby's follower has the record's shard keep as a result. Only the
-// transactions from before the table was restored have none. Until their tokens are too old, all stamped ones are refused.
+// transactions from before the table was restored have none, and those of a cut that was left in part. Until their tokens are too old, all stamped ones are refused.
 // journal/features/standby.md has the alternatives.
 
 // addReceipt takes a part that has been worked out. One that finds no record is captured as a delete of that, which holds
@@ -75,6 +75,6 @@ func (f *resultFinder) partTakenElsewhere(request []byte, step *wire.TxnStep) *a
 	if f.table.PromotedCutMs == 0 || !time.UnixMilli(millisOf(request)).Before(until) {
 		return nil
 	}
-	const text = "may be that of a transaction which the other cluster made before table %q was restored here; none with a token is taken until %s"
+	const text = "may be that of a transaction which the other cluster made, and whose token has not come along to table %q; none with a token is taken until %s"
 	return f.refuseTime(request, fmt.Sprintf(text, f.table.Name, until.UTC().Format(time.RFC3339))).Because(api.Error_STANDBY)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -118,8 +119,15 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	}
 	promoted := &api.Role{Epoch: old.Epoch + 1, Promotion: old.Promotion}
 	cutUs := max(topology.LastCutUs(following), following.GetApplyingUs())
+	if c.AcceptPartialCut { // The tables may show any write up to now, and lack its receipt.
+		cutUs = max(cutUs, l.term.ClusterTime().UnixMicro())
+	}
 	for _, t := range tables {
 		next := e.table(t.Id)
+		if following != nil && c.AcceptPartialCut && t.Origin != nil {
+			next.Origin = t.Origin.CloneVT()
+			next.Origin.LastStampMs = max(t.Origin.LastStampMs, cutUs/1000+schema.MaxClockLead.Milliseconds())
+		}
 		if following != nil { // The results by which retries are recognized are in the other cluster.
 			next.Changes, next.PromotedCutMs = t.Standby.Changes, cutUs/1000
 			next.TakenIds = idtime.Spans(next.TakenIds).Add(0, l.term.ClusterTime().UnixMilli())

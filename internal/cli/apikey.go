@@ -30,8 +30,7 @@ and *:admin manages nodes and API keys. *:metrics scrapes /metrics, and nothing 
 *:status shows status and the console, but no record. Add :no-scans or :no-feeds to a
 read or write grant, so that a stolen key cannot copy the table.
 
-The cluster keeps only a hash, so the secret is shown this once. Nodes ask for
-keys only if they run with --certs.`,
+The secret is shown only this once. Nodes ask for keys only if they run with --certs.`,
 		Example: "  ledgerline api-key create shop orders:write accounts:write --expires 90d\n  ledgerline api-key create prometheus '*:metrics'",
 		Args:    argsFrom(2, anyNumber),
 	}
@@ -192,6 +191,9 @@ every key until you name it here. Revoke the others.`,
 	})
 }
 
+// slowRevocation is far longer than a revocation takes while all nodes are up.
+const slowRevocation = 3 * time.Second
+
 func revokeAPIKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke NAME",
@@ -212,6 +214,10 @@ that has ca.key, copy those records there.`,
 				fmt.Fprintf(r.notes, "Warning: do not enable this key if you restore all nodes' directories, since it could not be recorded: %v\n", err)
 			}
 		}
+		slow := time.AfterFunc(slowRevocation, func() {
+			fmt.Fprintln(r.notes, "Waiting up to a minute for every node to confirm. `ledgerline status` shows which are down.")
+		})
+		defer slow.Stop()
 		return r.alter(ctx, revocationOf(args[0]), "Revoked API key %s.", args[0])
 	})
 }

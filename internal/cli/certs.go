@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -150,7 +153,8 @@ and gives that to the nodes. It works while the catalog is down, and succeeds on
 every node has saved the list. Otherwise it fails and names the others, which get the
 list from the first node that they hear. It is safe to repeat.
 
-A node whose certificate is revoked is cut off until it is given a new one.
+A node whose certificate is revoked is cut off until it is given a new one. If another
+node is down too, that stops shards. So install the new one first, if you can.
 The serial numbers are shown by "ledgerline certs list".`,
 		Example: "  ledgerline certs revoke 5f1c09a2b7d3e846",
 		Args:    argsFrom(1, anyNumber),
@@ -166,8 +170,11 @@ The serial numbers are shown by "ledgerline certs list".`,
 		if err != nil {
 			return err
 		}
-		lists, err = ca.Revoke(serials...)
-		return err
+		if lists, err = ca.Revoke(serials...); err != nil {
+			return err
+		}
+		warnOfNodes(cmd.ErrOrStderr(), ca, serials)
+		return nil
 	}
 	return withRescue(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		reply, err := r.Revoke(ctx, &api.RevocationLists{Pem: lists})
@@ -175,11 +182,22 @@ The serial numbers are shown by "ledgerline certs list".`,
 			return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)
 		}
 		if len(reply.Unreached) > 0 {
-			return fmt.Errorf("it is revoked on %d nodes, but %s may accept the certificate until the news gets there; run this again then, or give up a drained node whose machine is off for good",
-				reply.NodesTold, list(reply.Unreached))
+			return fmt.Errorf("it is revoked on %s, but %s may accept the certificate until the news gets there. Start, replace or remove those nodes, "+
+				"and run this again: see \"Nodes that missed a revocation\" in docs/security.md", english.Plural(int(reply.NodesTold), "node", ""), list(reply.Unreached))
 		}
-		return r.show(reply, func() { r.say("Revoked on %d nodes.", reply.NodesTold) })
+		return r.show(reply, func() { r.say("Revoked on %s.", english.Plural(int(reply.NodesTold), "node", "")) })
 	})
+}
+
+// warnOfNodes says what status cannot: to the others, a node whose certificate is revoked looks dead.
+func warnOfNodes(notes io.Writer, ca *certs.Authority, serials []string) {
+	all, _ := ca.List() // A warning must not hold up a revocation.
+	for _, c := range all {
+		if certs.RoleIn(c.Certificate) == certs.Node && slices.Contains(serials, certs.Serial(c.Certificate)) {
+			fmt.Fprintf(notes, "Warning: if the node at %s still uses this certificate, it counts as down from now on, and shards that need it stop. "+
+				"Install a renewed certificate there, and do not give it up.\n", c.Subject.CommonName)
+		}
+	}
 }
 
 // withAuthority gives a command the flag that names the CA's directory, and runs it with that open.

@@ -6,23 +6,19 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
 )
 
 const giveUpRisk = `Declares nodes lost for good, so that their shards go on with the copies that are
-left. ` + "`ledgerline status`" + ` gives this command when a shard needs it, in two cases.
+left. ` + "`ledgerline status`" + ` gives this command when a shard needs it, in two cases:
 
-A machine that has rebooted cannot tell whether its disk is the latest, so it asks
-the others. It waits if one has only just gone, or if one is missing after they
-have rebooted together. So does a shard that has lost a node while another was long
-absent. Nodes that were stopped or paused together for over ten seconds wait likewise
-for a missing member of the catalog. If the disks that are left are those that the
-nodes stopped with, and undamaged, giving up the missing node loses nothing.
-
-Or a shard has lost most of its copies. It then goes on with the best that is left.
-Indexes that no longer agree with their tables are rebuilt.
+1. Shards still have most of their disks, but wait for a missing node to confirm that
+   those are current, as after a power cut. Use --if-no-loss.
+2. A shard has lost most of its disks. It then goes on with the best that is left, and
+   indexes that no longer agree with their tables are rebuilt. Use --accept-data-loss.
 
 In the second case, or if a disk is damaged or restored, ACKNOWLEDGED WRITES
 MAY BE LOST FOR GOOD. Bringing a node back, even for a minute, is always safer.
@@ -72,7 +68,7 @@ func giveUpCommand() *cobra.Command {
 		}
 		shown := map[string]any{"nodes_told": reply.NodesTold, "recorded": reply.Recorded, "risks": risks, "partial": partial}
 		return r.show(shown, func() {
-			r.say("Told %d nodes to go on without %s.", reply.NodesTold, strings.Join(args, " and "))
+			r.say("Told %s to go on without %s.", english.Plural(int(reply.NodesTold), "node", ""), strings.Join(args, " and "))
 			for _, risk := range risks {
 				r.say("%s", risk)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -58,7 +59,9 @@ func statusCommand() *cobra.Command {
 func (p printer) status(status describe.Status, allShards bool) {
 	up, names := 0, map[api.NodeID]string{}
 	nodes := [][]any{{"NODE", "STATE", "ZONE", "GRPC", "HTTP", "REPLICAS", "LEADERS", "FORMAT", "DISK FREE"}}
-	for _, n := range status.Nodes {
+	// Shorter names come first, so that n10 follows n9.
+	byName := func(a, b describe.Node) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) }
+	for _, n := range slices.SortedStableFunc(slices.Values(status.Nodes), byName) {
 		state := "down"
 		if n.Up {
 			state = "up"
@@ -155,7 +158,11 @@ func (p printer) shards(shards []describe.Shard, most int, names map[api.NodeID]
 		if s.Index != "" {
 			of += "/" + s.Index
 		}
-		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, humanize.IBytes(s.Bytes), s.Load, named(s.WaitingFor...), checked(s)})
+		size := "-" // Only a leader reports it, and 0 would look like lost data.
+		if s.Leader != 0 {
+			size = humanize.IBytes(s.Bytes)
+		}
+		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, size, s.Load, named(s.WaitingFor...), checked(s)})
 	}
 	p.say("")
 	p.grid(rows)

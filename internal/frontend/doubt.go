@@ -26,10 +26,8 @@ func (s *Server) errKeysUnconfirmed() *api.Error {
 			"It accepts no API key and no admin's certificate until it hears from a node that does; ask another node. "+
 			"If all were restored, run `ledgerline status --check` with a --certs that has ca.key")
 	}
-	return api.Errorf(api.Error_UNAVAILABLE, "this node has rebooted, was long absent, "+
-		"or is drained and out of touch. It accepts no API key until the catalog, or a node that has stayed up, "+
-		"has said which are valid; ask another node. Nor does it accept an admin's certificate, "+
-		"but the commands status, give-up and certs revoke work if their --certs has ca.key, and the first two with a rescuer's certificate")
+	return api.Errorf(api.Error_UNAVAILABLE, "this node has rebooted or was out of touch, and cannot yet tell which credentials are valid. "+
+		"If all nodes say so, run `ledgerline status` with ca.key or a rescuer's certificate in its --certs")
 }
 
 // endDoubt is called once the node has the revocations of somebody who knows them all.

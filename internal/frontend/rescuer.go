@@ -92,6 +92,6 @@ func refuseIfLossy(view *topology.View, lost *wire.Lost, left map[api.NodeID]cat
 	if len(catalog.Risks(view, all, catalog.Damaged(left)...)) == 0 {
 		return nil
 	}
-	return api.Errorf(api.Error_INVALID, "nothing was done, since some shards have too few sound replicas on the nodes that answer, and could "+
+	return api.Errorf(api.Error_INVALID, "nothing was done, since some shards have too few intact replicas on the nodes that answer, and could "+
 		"lose acknowledged writes. Start what is missing. Otherwise an admin can run this with --accept-data-loss")
 }

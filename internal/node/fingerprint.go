@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -147,6 +149,14 @@ func (n *node) watchFingerprint(logs *raftlog.Store) (stop func()) {
 	return func() { _ = watch.Close() } // It has written nothing that could be lost.
 }
 
+// stopIfLogIsGone ends a node whose directory was deleted or moved while it ran. Its open files still take writes and
+// syncs, so it would pass for healthy, and confirm writes that its next start does not find.
+func (n *node) stopIfLogIsGone() {
+	if _, err := os.Stat(n.dataDir.LogDir()); errors.Is(err, fs.ErrNotExist) {
+		n.Fatal(fmt.Errorf("%s has been deleted or moved; see \"A lost disk\" in docs/recovery.md", n.dataDir.LogDir()))
+	}
+}
+
 // keepFingerprintFresh renews the fingerprint as the log advances. It also prepares the renewal for which the first
 // commit in the log's next segment will have to wait.
 func (n *node) keepFingerprintFresh(ctx context.Context, logs *raftlog.Store) {
@@ -160,6 +170,7 @@ func (n *node) keepFingerprintFresh(ctx context.Context, logs *raftlog.Store) {
 		case <-logs.NearlyFull():
 			_ = n.fingerprint.Prepare() // The renewal tries again.
 		case <-renewals.C:
+			n.stopIfLogIsGone()
 			if durable := logs.Durable(); durable != renewedAt && n.renewFingerprint() {
 				renewedAt = durable
 			}

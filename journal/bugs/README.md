@@ -438,6 +438,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Damaged and hung disks, and the storage engine
 
+- [A node whose directory was deleted went on serving](bug-deleted-directory-goes-on-serving.md)
 - [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
 - [Bug 48: a node with a hung disk was never replaced](bug-48-hung-disk-counts-as-up.md)
 - [A damaged replica that emptied itself forgot whose entries it had lost](bug-emptied-replica-forgets-whose-entries.md)

@@ -15,7 +15,7 @@ import (
 var (
 	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 	// The test builds the program and starts the cluster itself, and runs no benchmark.
-	setUpLine = regexp.MustCompile(`(?m)^(.*go (run|build) |\./test\.sh|.*ledgerline (dev|bench) ).*$`)
+	setUpLine = regexp.MustCompile(`(?m)^(.*go (run|build) |\./test\.sh|.*ledgerline (demo|dev|bench) ).*$`)
 )
 
 // documentPrelude makes a refusal fail the script, and gives each call time for a slow machine.

@@ -206,3 +206,13 @@ func TestDataOlderThanTheLogIsAnOldDisk(t *testing.T) {
 	l.restart(b)
 	l.recovers(b)
 }
+
+// Its open files still take writes and syncs, which would count towards majorities and then vanish with the process.
+func TestANodeStopsIfItsDirectoryIsDeletedWhileItRuns(t *testing.T) {
+	l := newLab(t, 3, 100)
+	eventually(t, func() error { return os.RemoveAll(l.Nodes()[a].Dir) }) // The node may make a file meanwhile.
+	l.awaitExit(a, "has been deleted")
+	l.write(30)
+	l.restart(a)
+	l.recovers(b)
+}

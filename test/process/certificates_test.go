@@ -153,7 +153,7 @@ func TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown(t *testing.T) {
 	_, err = api.NewAdminClient(calls).Catalog(t.Context(), &api.CatalogRequest{})
 	must(t, err)
 
-	revoke(0, serial).refuses(t, "revoked on 1 nodes, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
+	revoke(0, serial).refuses(t, "revoked on 1 node, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
 	if _, err := api.NewAdminClient(calls).Catalog(t.Context(), &api.CatalogRequest{}); err == nil {
 		t.Error("a call on an open connection is answered")
 	}

@@ -298,7 +298,7 @@ func TestARevocationDoesNotCountAnotherStoreAtANodesAddress(t *testing.T) {
 	s.Kill(2)
 	must(t, os.RemoveAll(s.Nodes()[2].Dir))
 	restart(t, s.Cluster, 2)
-	revoke(0, serial).refuses(t, "revoked on 1 nodes, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
+	revoke(0, serial).refuses(t, "revoked on 1 node, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
 }
 
 // A certificate for a rescue passes the door of such a node, and is refused later than an ordinary one.

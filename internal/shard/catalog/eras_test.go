@@ -66,6 +66,10 @@ func TestStatusSaysWhenAGiveUpRisksNothing(t *testing.T) {
 	if !safe(map[api.NodeID]Heard{1: waiting, 2: waiting}) {
 		t.Error("two of three are left, and the give-up is not said to be safe")
 	}
+	said := strings.Join(Status(w.view(), false, map[api.NodeID]Heard{1: waiting, 2: waiting}).Problems, " ")
+	if _, command, _ := strings.Cut(said, "ledgerline give-up "); !strings.HasPrefix(command, "n3 --if-no-loss`") {
+		t.Errorf("the first command is not the harmless one: %s", said)
+	}
 	damaged := waiting
 	damaged.Damage = &api.Damage{Replicas: 1}
 	if safe(map[api.NodeID]Heard{1: waiting, 2: damaged}) || safe(map[api.NodeID]Heard{1: waiting}) {

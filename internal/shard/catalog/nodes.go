@@ -104,7 +104,8 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 // directory may only be a volume that is not mounted, and replicas that were put there would vanish with it.
 func (l *leader) mayReplace(old *api.Node, run uint64) *api.Error {
 	if l.roll.silence(old.Id) < l.machine.options.ReplaceAfter {
-		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
+		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; if that has stopped, this one takes its place in a few seconds; "+
+			"otherwise stop it, or choose another name", old.Name, old.Address)
 	}
 	if s := l.mayAwait(old); s != nil {
 		return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d may need the one that node %q had; "+

@@ -48,3 +48,13 @@ func TestTheHeapGrowsInSmallStepsWhereNewPagesAreDear(t *testing.T) {
 		t.Errorf("it went from %d MiB to %d", last.growth>>20, next.growth>>20)
 	}
 }
+
+func TestAFullHeapStaysBelowTheMarkAtWhichItsPagesAreHandedBack(t *testing.T) {
+	const memory, overhead = 1 << 30, 60 << 20
+	for live := int64(100 << 20); live <= 700<<20; live += 50 << 20 {
+		growth, limit := fitGrowth(memory, memory, overhead, live)
+		if used := overhead + live + growth; used > limit*95/100 || used < limit*9/10 || limit > memory-programBytes {
+			t.Errorf("with %d MiB live it uses %d, and its limit is %d", live>>20, used>>20, limit>>20)
+		}
+	}
+}

@@ -233,3 +233,11 @@ func TestOpenTablesLeaveFilesForConnectionsAndTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestTablesGetTheFilesThatFewConnectionsLeave(t *testing.T) {
+	files := min(OpenFileLimit(), 1<<17)
+	resident, pebble := Config{Connections: files / 4}.openTables()
+	if all := resident + pebble; all < files/2 || OpenFileLimit()-files/4-all < 100 {
+		t.Errorf("%d of %d files are for tables", all, files)
+	}
+}

@@ -12,7 +12,7 @@ import (
 // One goroutine reads a state more slowly than it can be sent, above all from the disk. And a scan for each chunk would
 // end before the engine had begun to read ahead. So a batch of chunks is read by a few goroutines, each in one scan of a
 // stretch of keys. The engine only guesses where those end, and a wrong guess costs only time.
-// journal/storage/rebuild.md has the measurements.
+// journal/storage/large-data-limits.md has the measurements.
 
 // A stretch is worth a goroutine of its own if it has so many chunks.
 const stretchChunks = 6

@@ -45,3 +45,30 @@ That trial fills the shard's places ten times slower than a real crowd would. Wi
 2,601, 6,971, 7,005 and 8,323 to 1,034, 1,107, 1,268 and 1,326. So neither trial has the lasting collapse of the real runs, which have not been repeated since.
 
 **What to try next:** those runs again, with the generators on another machine and the load offered by a ramp too; and a bound on the lookups of one turn.
+
+## The collapse, traced
+
+We ran the script again on 32 cores with [attested lookups](../speed/attested-lookups.md), and read the nodes' counters and profiles for six of its seconds. One run each, none spread; one more did not start. No answer was wrong.
+
+| Offered | | Sent late, p99 | Outcome | Queries refused for lack of places | Changes and marks refused so | Reads at base shards |
+|--:|---|--:|---|--:|--:|--:|
+| 150,000 | | 49 ms | No errors after the warm-up; a page's p99 73 ms | 0 | 0 | 1,524 |
+| 200,000 | | 0.6 s | 9% of the queries with tokens failed | 8,737 | none seen | 10,577 |
+| 200,000 | Shared pages | 0.8 s | 11% of them | 19,113 | none seen | 10,743 |
+| 250,000 | | 1.9 s | 202,000 a second answered; every p99 was an error | 21,422 | 228 | 499 |
+| 250,000 | Shared pages | 0.4 s | **33,000 answered** | 131,145 | **86,809** | 37,610 |
+
+**The loop that keeps it down.** A shard left its last places to calls without an account, which were meant to be those of other shards. But a page that a relay asks for on behalf of several clients has no account either.
+So those took all 8,192 places, and the sources' pushes and marks were refused. The shard fell behind and lost its leases. Then every page checked its rows, and read past the cache: 1.55 s of the 1.6 s of scans were uncached.
+So the places stayed taken. Changes and marks now have 4,096 places of their own.
+
+**That has not been timed on 32 cores.** On five shared CPUs, with 256 places and 40,000 offered, fewer than 50 changes were refused in each of two runs, against 4,305 and 623 without it. A match was visible within 1.1 and 1.9 s, against 6.8 s in the one run without it that gave a result.
+But those generators never caught up with their schedule, so the runs say nothing of the rate.
+
+**Shared pages.** Queries now share a page once eight of a shard's scans wait for its lane. We had expected that to end the collapse, and the table shows no gain at all. It stays because a page under a proviso
+waits for no barrier, and waiting barriers had been the only sign of a sudden crowd.
+
+**Encoding a page once is still not built.** At 150,000 a second, sizing, encoding and copying all replies took 1.2 s of the nodes' 47 s, so it could save under 3%. At the first bucket a merchant's page changes about as often as it is read.
+
+**What stands in the way.** The target of 250,000 is missed, and this machine cannot show whether it could be met. The generators take 48 to 63 µs an operation, and were 49 ms late already at 150,000, so no run could keep a limit of 10 ms.
+It needs generators on other machines.

@@ -1,5 +1,7 @@
 # Lookups without a leader's lease
 
+We later [built the first of the two rivals](attested-lookups.md) after all.
+
 **The problem.** The [fix for paused clocks](../bugs/paused-clocks.md) gave every lookup a round trip to a follower again. We looked for a design that saves it and is still right when a pause stops all of a node's clocks.
 The round stays. It was already batched: the reads of one turn share a round, and the rounds of all shards share a packet.
 

@@ -100,3 +100,30 @@ overloaded node refuses first, so that the cuts themselves were late. The next s
 
 A page's lag is that of the last cut which its index is known to have, and so is
 often one cut more than a get's.
+
+## Where the lag goes
+
+Both clusters had 380 shards and shared three CPUs with the generator, for 20 s. The machine was busy with other work, so the first cluster failed over 1% of its writes
+in every run, as it had above. A build with timers gave these, in ms as p50 / max:
+
+| | Offered, and answered | Asking every shard's time | Reading up to the cut | Writing the orders | Checking their tokens | Age of a record |
+|---|---|---|---|---|---|---|
+| Before | 3,000, 2,274 | 624 / 2,535 | 262 / 2,103 | 898 / 2,187 | 61 / 183 | 3,357 / 7,542 |
+| Before | 1,500, 1,449 | 241 / 2,149 | 480 / 1,246 | 935 / 2,383 | 97 / 354 | 1,861 / 4,475 |
+| Trial | 3,000, 2,080 | not asked | 614 / 2,049 | 785 / 2,264 | 44 / 206 | 2,323 / 4,518 |
+| Trial | 1,500, 793 | not asked | 477 / 1,521 | 1,707 / 2,970 | 0 / 240 | 2,120 / 17,088 |
+
+Two more runs, one of each, were starved of CPU and had ages of up to 15 s (trial) and 36 s (before). The backup and the follower used under a tenth of a core each, so the lag is waiting.
+
+- A cut made two calls to each of 300 shards, 16 at a time: 38 round trips in a row. An overloaded node refuses them as it does writes, and each refusal costs 100 ms.
+- The follower's group of writes kept its lane's turn for bulk work until it had committed. So a cut took about as many commits in a row as a lane has shards, however few its writes.
+- The check of the tokens took 17 round trips in a row.
+
+**Kept.** The backup and the check ask 96 shards at once, which makes 8 and 3 round trips. A follower's small group leaves the lane once its writes have begun.
+**The gain of these is a count, and not a measurement:** the runs differ more among themselves than between the versions, and none with the last change ended.
+
+**Not kept.** The trial had the wider reads, and also took a cut's moment from the last round's time, which saves half the calls. That changes what a cut is known to hold, and
+no run under faults ended with it. It is commit fa07abe9.
+
+**What stands in the way.** The aim of 2 s at 50,000 operations a second has still not been met, or tried beside a cluster that keeps up. It takes a machine on which both clusters have CPU to spare.
+Under overload the next step is to admit a cut's small reads ahead of writes, since their cost is bounded by the writes that were taken.

@@ -136,3 +136,5 @@ The branch's nodes logged each election and each warm-up of an index leader. One
 | `failover --faults kill`, 60,000 a second | All goals for the kill: 1.6 times the calm p99, and 67 ms in the worst second | The return: 3.75 times the calm p99, and the limits held after 5 s. It is one second, the fourth after the start, when the first leaders go back (pages 27 ms, closes 154). We did not trace it. |
 | `hot --runs on`, 30 s | Spread after 0.85 s, and a page's p99 of 9.9 ms | 4,315 writes were refused, all in the first 4 s, and the busiest shard had 3.8 times the mean. We take it that closes of rows from before the spread still go to the one shard, whose rate the scenario limits. |
 | `reshard`, 4,000 a second on six CPUs of a busy machine, with 30, 16 and 8 shards | All six changes ended, no answer was wrong, and the audit passed | 3,529 calls failed, and the lookups' p99 was up to 7.5 times the calm one. The floor's p99 was 338 ms in that run, so it says nothing of the waits. |
+
+`slow` and `overload` were not run again, so their misses stand. Nor was a worst hour with more CPUs for the generator (`--generator-cpus 8 --share-cpus`), which is the next thing to try.

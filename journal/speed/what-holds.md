@@ -57,7 +57,7 @@ The three nodes share that disk, and write 410 MB a second on average at 140,000
 
 We guessed at deletions, since the file system discards. But the spells came with deletions six times as far apart, and in a void run with none. They also came without the copies of frames.
 
-**A collection overloads the loops.** It came every 10 s at 140,000, and marked for 150 ms. Write barriers meanwhile add about 45% to a loop's work, so one that was 80% busy falls behind. The writes' p99 in such a second is about 55 ms.
+**A collection overloads the loops.** It came every 10 s at 140,000, and marked for 150 ms. Write barriers meanwhile add about a third to a loop's work, so one that was 80% busy falls behind. The writes' p99 in such a second is about 55 ms.
 The barriers are spread thin. The largest part was the decoding of stored commands, at 13%, and that is gone. We did not time it alone. No other function has 7%.
 
 | The writes' p99 in a second with a collection, at 110,000 (five each; void) | Median, ms |

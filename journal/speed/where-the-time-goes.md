@@ -62,7 +62,7 @@ A request's row gives its median and its p99, and its limit is a bare round trip
 | p99 of a login; a page; the floor | 991 ms; failed; 179 ms | 215; **672**; 131 ms |
 | A match appeared within | not always | **4.4 s** |
 | The build, at the end | 23%, after a further minute without load | 24% |
-| The checker beside it | Its history was cut short as we fetched it | CHECKER |
+| The checker beside it | Its history was cut short as we fetched it | No violation in 55,280 calls, but its audit gave up waiting for the cluster to settle |
 
 The second run has far less load on each machine, so the two columns do not show what the fixes gained.
 

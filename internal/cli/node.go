@@ -170,6 +170,10 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	// and off for the same reason. Turn it on only in tests. See journal/recovery/long-absence.md.
 	f.DurationVar(&cfg.LongAbsence, "long-absence", 0, "for tests: how long a node may be away without having to ask")
 	_ = f.MarkHidden("long-absence")
+	// --demote-after does that for a voter's demotion. It is hidden and off since a reboot waits so long for a dead voter. Turn it on
+	// only in tests. See journal/testing/untraced-starved-machines.md.
+	f.DurationVar(&cfg.AbsentAfter, "demote-after", 0, "for tests: how long a voter may be down before it is demoted")
+	_ = f.MarkHidden("demote-after")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	// --log-json: programs can parse such a log. The gain was not measured. It is off since people read text more easily. Turn it on if a
 	// collector takes the log. No journal entry treats it.

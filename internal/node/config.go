@@ -60,7 +60,9 @@ type Config struct {
 	LogRetainBytes int64
 	AwayAfter      time.Duration
 	LongAbsence    time.Duration
-	GiveUpWatch    time.Duration
+	// AbsentAfter, unless 0, is how long a voter may be down before it is demoted.
+	AbsentAfter time.Duration
+	GiveUpWatch time.Duration
 	// DiskPatience is how long reads must fail before the store may be set aside, or 0 for a minute.
 	DiskPatience   time.Duration
 	Silence        time.Duration
@@ -104,7 +106,7 @@ func (c *Config) check() error {
 	case c.MemoryBytes < memory.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
 	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0,
-		c.GiveUpWatch < 0 || c.DiskReserveBytes < 0 || c.LongAbsence < 0 || c.LogSlow < 0 ||
+		c.GiveUpWatch < 0 || c.DiskReserveBytes < 0 || c.LongAbsence < 0 || c.AbsentAfter < 0 || c.LogSlow < 0 ||
 			c.Sizing.Bytes < 0 || c.Sizing.Load < 0 || c.Sizing.SplitAfter < 0 || c.Sizing.MergeAfter < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	case c.LogRetainBytes != 0 && c.LogRetainBytes < raftlog.MinRetainBytes:

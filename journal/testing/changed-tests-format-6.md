@@ -126,3 +126,7 @@ Whoever made these changes wrote none of the tests. **Nobody else has read the c
 | `TestANodeThatStaysBusyCollectsLessOftenWithinAThirdOfItsMemory` | **Not restored.** Its numbers are the product's two constants, which were changed on purpose, and it holds them as tightly as it held the old ones. A burst can thus claim a third more memory in its first step than before. |
 | F14: `TestACheckReachesTheLastSpan` | **Restored.** It plays its one seed, and alters the shard that has had the most writes. |
 | The rest of F14 | **Unchanged.** `TestRaces` stages a death again if the leader has moved, but the checker judges the calls of every try. One story passes over seeds before its fault begins, and fails unless it stages four. The 85 ms are the protocol's. |
+| F6 | **Restored for failovers.** `TestAFailoverWithDefaultAdmissionRefusesNoWrite` kills and freezes real nodes that have their defaults, and allows no refusal. They are built without the race detector. The test of a split and a merge still repeats a large entry that is held back. |
+| F4 | **Not restored.** The whole of `-by-schedules` was not run. And schedules have gone blunt for one more bug: `twin-not-fenced` escaped them for twenty minutes, and 24 plain worlds with that fault too. It now names a story, which catches it. |
+| F7 | **Not restored.** More packages at once, and the scenarios under the race detector, need a whole machine to be tried on. |
+| `TestAMajorityThatForgotDeniesNothing` | **Changed after it failed** [on starved CPUs](untraced-starved-machines.md#the-durability-tests). Its nodes now demote no voter, so it stages its own case however slow they are. Its faults, waits and demands are the same. |

@@ -88,3 +88,24 @@ Three runs of three minutes followed, of 27da4e4b alone. Their audits passed, an
 | 2701682 | Three records had not expired about 15 s after their time. [Slow monotonic clocks had used up the ceiling's headroom.](../bugs/bug-clocks-that-jump-ahead.md#slow-clocks-and-restarts) Fixed. |
 | 2702207 | The child of a merge was not stuck, but [crawled, since it rested after waiting for the network](../cluster/resharding-pace.md#between-distant-nodes). Fixed. The intent was that of a write under way, since clients go on while a copy lasts. |
 | 2702636 | The simulation's check was wrong. Three backups had a machine retired and empty, and the fourth was 0.15 s too old for that. The simulation expected a wait for the machine if any backup awaited it, but the nodes take the newest view. It now goes by that, and starts the machine at once, which must then be heard and keep its store. |
+
+## Upgrades, planted bugs, models and the package of 0.2.0
+
+These had three CPUs of a machine at a load of 40 to 260. The models later had idle time on the others.
+
+| Check | At | Result |
+|---|---|---|
+| All 449 planted bugs | a92c8703 | 448 were caught, 93 of them by schedules, of which the slowest took 1,584 seeds. **`twin-not-fenced` was not,** in its twenty minutes. A story now catches it. Seven that are new or concern floors were hunted again at aea99f96, and caught. Those that were added or refitted by others since were not. |
+| 60 schedules from 2860000, and 2702636 | Before 8223dda0, with the stricter check of floors | All pass. 2702636 no longer has backups that differ on a silent machine, so a story stages that. It first failed at two seeds that draw five replicas, whose fifth machine cannot be drained, and now has six. |
+| `TestEveryPromiseHoldsThroughAnUpgrade`, with every kind of path | Before 8223dda0, and 5d8d506a | Passed both times from both releases: 28,700 calls. |
+| The fixtures: a directory and a backup of formats 4 and 5, and format 3 by way of 00d62b12 | 5d8d506a | All pass. They are in test/upgrade, which CI runs. |
+| Loaded upgrades to 215f7675, node by node (below) | From 00d62b12 and dd52f38e | The first try of each stopped since our script read the format under a wrong name. The second from dd52f38e stopped before any upgrade: that release's benchmark raised [its known false alarm](../bugs/bug-bench-dates-its-load-long-ago.md) just after its load, so the script now loads in a step of its own. Then both held. |
+| test/durability on starved CPUs | aea99f96 | [Four cases failed, and none lost a record.](untraced-starved-machines.md#the-durability-tests) |
+| A failover with default admission | 5d8d506a | It shed none of 13,751 writes in four runs, and its strict form then passed three of three. |
+| The release, for amd64 and without its images | aea99f96, in a fresh clone | The Debian package's program ran a node with TLS from the package's `node.yaml`. The package was unpacked and not installed, so its unit did not run. The wheel and the npm package, installed elsewhere, ran their READMEs' examples. The README's demo passed. |
+| The alerts | Prometheus 2.42 | All 29 fire for their trouble and for no other in `promtool`, and none does in 50 healthy hours. Beside three real nodes, with their delays taken out, every rule could be evaluated. Those for a failed build, invalid writes, a frozen node, weak and leaderless shards, the catalog and a missing backup fired. The last named an empty backup, and is reworded. |
+| The five systems of the comparison | 215f7675 | All ran at 300 to 1,000 a second, with no wrong answer. |
+
+In each loaded upgrade, three old nodes had 65,000 records. That release's `bench steady`, at 300 a second, and 00d62b12's shop ran while each node got the new program.
+No call failed, of 18,000 and of 411 and 324 visits, and the audits passed. Every visitor then returned with its old cookies. The old program's backup was restored into a new cluster,
+and so was a copy that the new program had continued. Both had exactly the records of an export. Then 00d62b12's 77 tests of the Python client and 9 of boto3 passed, unchanged.

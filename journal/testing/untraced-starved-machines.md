@@ -32,3 +32,18 @@ Three nodes ran for turns of 30 to 60 ms between stops, for 40 s, under eight wr
 | E18, the ports | **Fixed.** Those machines began outgoing ports at 16384. Local clusters now read the kernel's range, and draw below it. Only the arithmetic has a test. |
 | E5 | **Not tried.** It needs 900 nodes. |
 | E16 | **Not tried.** It needs 24 servers, or a machine to itself. The first of its collapses [did not recur](../cluster/scale.md) on other machines. |
+
+## The durability tests
+
+Five tests of test/durability had [failed once at a load of 100 to 200](checks-format-5.md), and neither their names nor their logs were kept. So we ran the package at aea99f96 under the race detector,
+five tests at a time on three CPUs, beside builds and other work. The machine's load was 110 to 260. A node got 0.1 to 0.3 of a CPU, and its threads together waited for one about ten times as long as they ran.
+We stopped it after 27 minutes, when 31 of about 83 tests had passed and four cases had failed. None lost or denied a record.
+
+| Case | What failed | Cause |
+|---|---|---|
+| `TestAMajorityThatForgotDeniesNothing`, "empty" | No shard had a leader a minute after all nodes were back, and `status` asked for a give-up. | **Traced: the staging.** Its 60 writes took 23 s, so the stopped node was demoted. One of two voters then lost its disk, which is a documented wait. A pause of 13 s there repeats it on calm CPUs. With the new `--demote-after 1h`, all six cases pass with that pause. |
+| The same, "copied running, after C froze" | The index was 2.5 s behind at the deadline. | Starved. Calls took seconds throughout, and no shard waited for a node. |
+| `TestANodeRepairsDamageToAnyFile`, "the rest" | A write had no answer within its minute, before any damage was done. | Starved. Claims took over their 3 s, and later tries waited up to 19 s for the record. |
+| The same, "no log" | The cluster was not healthy within a minute. | Starved, as far as its logs show: the nodes were answering, in 0.2 to 0.9 s. Each look at the status there also reads all accounts, so few looks fit into the minute. |
+
+We cannot tell whether these are the five of that time. The last three are left as they are, since a healthy cluster is not promised on so little CPU.

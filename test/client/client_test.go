@@ -39,7 +39,11 @@ type rig struct {
 }
 
 func newRig(t testing.TB, nodes, shards int, nodeFlags ...string) *rig {
-	r := &rig{TB: t, cluster: localtest.Start(t, local.Config{Nodes: nodes, Args: func(int) []string { return nodeFlags }})}
+	return rigOn(t, localtest.Start(t, local.Config{Nodes: nodes, Args: func(int) []string { return nodeFlags }}), shards)
+}
+
+func rigOn(t testing.TB, cluster *local.Cluster, shards int) *rig {
+	r := &rig{TB: t, cluster: cluster}
 	var err error
 	if r.client, err = client.Dial(t.Context(), client.Config{Addresses: r.cluster.Addresses(), Timeout: time.Minute}); err != nil {
 		t.Fatal(err)
@@ -132,6 +136,11 @@ func TestNoWriteFailsOrRepeatsWhileNodesDo(t *testing.T) {
 	// The writes keep coming however short of CPU the nodes are. So they get the manual's setting for throttled
 	// machines, and any refusal that is left is the faults' doing.
 	newRig(t, 3, 12, "--shed-after", "2s").writeThroughFaults()
+}
+
+// Without the race detector these writes need little CPU, so the nodes keep their defaults and may refuse none.
+func TestAFailoverWithDefaultAdmissionRefusesNoWrite(t *testing.T) {
+	rigOn(t, localtest.Start(t, local.Config{Nodes: 3, Binary: localtest.PlainBinary(t)}), 12).writeThroughFaults()
 }
 
 // Nodes that are short of CPU rightly refuse writes by default. Those must leave no record, and all others must succeed.

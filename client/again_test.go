@@ -41,6 +41,9 @@ func TestAReadWithoutACursorFindsATableThatWasMadeAgain(t *testing.T) {
 	for name, read := range map[string]func(*Client) (any, error){
 		"scan":  func(c *Client) (any, error) { return c.Scan(t.Context(), &api.ScanRequest{Table: "t"}) },
 		"index": func(c *Client) (any, error) { return c.Scan(t.Context(), &api.ScanRequest{Table: "t", Index: "x"}) },
+		"consistent": func(c *Client) (any, error) {
+			return c.data.ConsistentScan(t.Context(), &api.ScanRequest{Table: "t", Index: "x"})
+		},
 		"count": func(c *Client) (any, error) { return c.Table("t").Index("x").ScanCount(t.Context(), Scan{}) },
 		"duplicates": func(c *Client) (any, error) {
 			return c.Scan(t.Context(), &api.ScanRequest{Table: "t", Index: "x", Duplicates: true})

@@ -22,8 +22,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Entry | Test | Not shown |
 |---|---|---|
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
-| A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
-| An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
 
 ## Security
 
@@ -51,6 +49,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A unique rebuild waits for a record | `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` | |
 | A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction`* | The wait of feeds |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
+| Two failures hold up a busy unique index | `TestASourceThatHasJustFallenSilentHoldsUpNoNewLeader` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | One bad sector | `TestABadSectorCostsOnlyItsOwnSpace` | |
@@ -65,6 +64,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
+| A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
+| An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
 | A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |

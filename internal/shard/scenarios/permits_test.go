@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -180,6 +181,19 @@ func TestASourceThatHasFallenSilentHoldsUpNoNewLeader(t *testing.T) {
 	emails.shard().FailOver()
 	s.signUp("ann", "a@x").succeeds()
 	emails.lookUp("nobody@x").shows()
+}
+
+// This is the test above, but the index shard loses its leader before the source's permit has ended.
+func TestASourceThatHasJustFallenSilentHoldsUpNoNewLeader(t *testing.T) {
+	s := begin(t)
+	emails := s.busyEmails()
+	s.home("bob").Crash()
+	emails.shard().FailOver()
+	s.Run(time.Minute)
+	emails.lookUp("7@x").shows("user7")
+	const bug = "two failures within a second hold up a busy unique index"
+	xfail.Known(t, bug+": a sign-up", s.signUp("ann", "a@x").failsWithin(timeout))
+	xfail.Known(t, bug+": a login of nobody", emails.lookUp("nobody@x").failsWithin(timeout))
 }
 
 func TestAStandstillDeniesNoLoginWhileASourceIsPermitted(t *testing.T) {

@@ -1,0 +1,8 @@
+# A node did not stop on SIGTERM (seen once, not traced)
+
+**How it showed.** In one run of `TestEveryPromiseHoldsThroughCopiesThatNobodyAdopts`, all four nodes were told to stop at once under load. One, which had started two seconds before,
+logged "handed over, and stopping" and ran on until the test timed out five minutes later. It went on writing its log's end, so its host had not been stopped.
+That leaves `Server.Stop`, whose wait for gRPC's handlers has no bound, and the transport's `HangUp`. Its goroutines were not dumped.
+
+**Tried.** The same test passed the next time. A loop of 45 rounds, each of which stopped one node and then all four under the same load, did not repeat it.
+If it recurs, send the node SIGQUIT. Killing such a node is an ordinary crash.

@@ -24,6 +24,8 @@ The machine's load changed between the rows, so the profiles decided: totals wer
 The cache was dropped. What is left is 8 to 10 µs a write, mostly to read and parse the value's row. That is a fifth of an import, and would be 6 or 7% of
 the 142 µs that an operation takes in a cluster. **The goal was 5%, and single writes were not measured.** A row that is not in memory is still read from the disk.
 
+**Not measured either:** a total of ten million rows, and the p99 of consistent queries on 270 shards. No machine with CPU to spare was at hand.
+
 On the same cores, by HTTP, a kept total of 1,000,000 rows took 1.2 ms, about as long as a page, and 146 ms from the entries. Spread over four shards
 and amid writes, half of them consistent, the median was 3.1 ms. Building the index of that one value took 7.0 s with totals, and 1.5 s without.
 

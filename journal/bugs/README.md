@@ -489,7 +489,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Leaders, moves and the network
 
-- [A node did not stop on SIGTERM (seen once, not traced)](bug-node-that-did-not-stop.md)
+- [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
 - [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
 - [Bug 53: a slow rebuild started again for ever, and its test held only by its seed](bug-53-slow-rebuilds.md)

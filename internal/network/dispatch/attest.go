@@ -46,7 +46,7 @@ type inquiry struct {
 
 // inquire asks a follower about the leader that is to get a call's first try, and returns it, or 0. The stripe is locked.
 func (k *call) inquire(t router.Try) api.ReplicaID {
-	d, view := k.owner, k.owner.View()
+	d, view := k.owner, k.owner.catalog.view.Load() // View may adopt a later one, which takes every stripe's lock.
 	members := view.Shard(k.routed.Shard).GetMembers()
 	at := slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == t.Node })
 	// With more replicas one follower is too few. A leader on this node has its round in the time that an attestation would take.

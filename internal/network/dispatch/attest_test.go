@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/router"
 )
 
 // attestingShard is three nodes, of which the first leads in term 7. Its pages say whether they were made under a proviso.
@@ -174,5 +175,28 @@ func TestAProvisoHoldsOnlyByAnAttestationThatFitsInEveryPart(t *testing.T) {
 		if spoil(a); proviso.HoldsBy(a) {
 			t.Errorf("it holds by %s", name)
 		}
+	}
+}
+
+// To adopt a later view wakes every stripe's calls, and so takes the lock under which a try is sent.
+func TestAnInquiryDoesNotAdoptItsNodesLaterView(t *testing.T) {
+	node := &refusingNode{}
+	node.latest.Store(new(topology.View).Apply(&api.Delta{Version: 1}))
+	d := New(Config{Local: node, Timeout: time.Minute})
+	k := d.newCall()
+	k.stripe = d.stripeOf(k.routed.Shard)
+	node.latest.Store(new(topology.View).Apply(&api.Delta{Version: 2}))
+	asked := make(chan struct{})
+	go func() {
+		defer close(asked)
+		k.stripe.mu.Lock()
+		defer k.stripe.mu.Unlock()
+		k.inquire(router.Try{Node: 2})
+	}()
+	select {
+	case <-asked:
+		d.Close()
+	case <-time.After(10 * time.Second):
+		t.Fatal("it waits for the lock that it holds")
 	}
 }

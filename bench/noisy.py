@@ -45,7 +45,7 @@ def disturb(pid: int) -> None:
 def main() -> int:
     bench = subprocess.Popen(sys.argv[1:], stderr=subprocess.PIPE, text=True)
     loaded = False
-    for line in bench.stderr:
+    for line in bench.stderr or ():
         sys.stderr.write(line)
         if not loaded and "loaded" in line:
             loaded = True

@@ -42,7 +42,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -60,9 +59,6 @@ const (
 	// DefaultWorkers is the default of Options.Workers.
 	DefaultWorkers   = 16
 	defaultFileBytes = 8 << 20
-	// A cut waits for round trips to every shard, and most have few changes. So it asks so many times as many shards
-	// at once as it has workers, each for a small page.
-	glancesPerWorker = 6
 	// A crash costs about so much work.
 	saveInterval = 2 * time.Second
 	// A round begins again so often, for tables that have come or gone, or whose changes were not kept for long enough.
@@ -312,13 +308,12 @@ func explainLack(c *archive.Copy, fault error) error {
 // its place does not stop the others, so that one restart of the round serves all that have.
 func (b *Backup) read(ctx context.Context, untilUs int64) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(glancesPerWorker * b.Workers)
-	turns := semaphore.NewWeighted(int64(b.Workers))
+	workers.SetLimit(b.Workers)
 	for _, id := range slices.Sorted(maps.Keys(b.tables)) {
 		t := b.tables[id]
 		for _, s := range t.segments {
 			workers.Go(func() error {
-				err := b.readSegment(ctx, t, s, untilUs, turns)
+				err := b.readSegment(ctx, t, s, untilUs)
 				if errors.Is(err, errLostPlace) {
 					t.lost.Store(&err)
 					return nil

@@ -119,8 +119,11 @@ Two more runs, one of each, were starved of CPU and had ages of up to 15 s (tria
 - The follower's group of writes kept its lane's turn for bulk work until it had committed. So a cut took about as many commits in a row as a lane has shards, however few its writes.
 - The check of the tokens took 17 round trips in a row.
 
-**Kept.** The backup and the check ask 96 shards at once, which makes 8 and 3 round trips. A follower's small group leaves the lane once its writes have begun.
+**Kept.** The check asks 96 shards at once, which makes 3 round trips. A follower's small group leaves the lane once its writes have begun.
 **The gain of these is a count, and not a measurement:** the runs differ more among themselves than between the versions, and none with the last change ended.
+
+**Taken back.** 6d527d61 had the backup ask 96 shards at once too. That broke `--workers`, which says how many are read at a time. An outside script with one worker showed it:
+its cut came before a wait for the folder, and not after. The restore was right for that earlier cut.
 
 **Not kept.** The trial had the wider reads, and also took a cut's moment from the last round's time, which saves half the calls. That changes what a cut is known to hold, and
 no run under faults ended with it. It is commit fa07abe9.

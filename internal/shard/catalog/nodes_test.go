@@ -85,9 +85,11 @@ func TestADeadNodeIsAwayThoughTheCatalogKeepsChangingLeaders(t *testing.T) {
 	for range 2 {
 		w.nodes[1].stop()
 		var waited time.Duration
-		for ; w.view().Node(2).State != api.Node_AWAY && waited <= 2*awayAfter; waited += term {
-			w.failOver()
-			w.run(term)
+		for ; w.view().Node(2).State != api.Node_AWAY && waited <= 2*awayAfter; waited += shard.TickInterval {
+			if waited%term == 0 {
+				w.failOver()
+			}
+			w.run(shard.TickInterval)
 		}
 		if waited < awayAfter || waited > 2*awayAfter {
 			t.Fatalf("after %v the node is %v", waited, w.view().Node(2).State)

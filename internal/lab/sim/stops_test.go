@@ -132,7 +132,10 @@ func TestAPlannedRebootOfAllMachinesServesUnaided(t *testing.T) {
 // the partner that has missed it, and every witness that is no partner.
 func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ firstHasMarker, witnessesMissIt, witnessesGoBack, thirdMissesIt bool }{
+	for name, c := range map[string]struct {
+		firstHasMarker, witnessesMissIt, witnessesGoBack, thirdMissesIt bool
+		heardFor                                                        time.Duration
+	}{
 		"a restart, then a snapshot":          {firstHasMarker: true},
 		"a clone, then the original":          {},
 		"a restart that reaches no witnesses": {firstHasMarker: true, witnessesMissIt: true},
@@ -140,6 +143,10 @@ func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 		// Whoever has heard the first disk's run shows the second that it is old (package rollback), whatever the witnesses say.
 		"restored witnesses, and nobody else has heard": {witnessesGoBack: true, thirdMissesIt: true},
 		"witnesses that are heard only for the claim":   {thirdMissesIt: true},
+		// A witness's next frame may follow its grant within a millisecond.
+		"witnesses that are heard for 1 ms":   {thirdMissesIt: true, heardFor: time.Millisecond},
+		"witnesses that are heard for 1.4 ms": {thirdMissesIt: true, heardFor: 1400 * time.Microsecond},
+		"witnesses that are heard for 2 ms":   {thirdMissesIt: true, heardFor: 2 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, id := worldWithOneShard(t, 7)
@@ -172,9 +179,13 @@ func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 			}
 
 			m.disk, m.marker, behind.parted = second, secondMarker, 0
-			if m.boot(); c.thirdMissesIt {
+			switch m.boot(); {
+			case c.heardFor != 0:
+				w.sleep(c.heardFor)
+				mend = w.cutOffTogether([]*machine{m, behind})
+			case c.thirdMissesIt:
 				mend = w.cutOffAfterClaim(m, behind)
-			} else {
+			default:
 				mend = func() {}
 			}
 			if w.leadsAndAnswers(id, m, behind) && firstServed {

@@ -91,13 +91,15 @@ func TestALagUnderAProvisoAllowsForAPauseThatWouldGoUnnoticed(t *testing.T) {
 	t.Parallel()
 	const pause = 40 * time.Millisecond
 	w := newAttested(t, &api.IndexDefinition{Partition: []string{"email"}, Shards: 1})
-	under := w.ask("ann").GetLagMs()
-	c, after := w.newClient("reader"), uint32(0)
-	c.first, c.timeout, c.audit = w.leader.node, time.Second, true // It asks no follower.
-	c.query(&api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": "ann"}.Encode()}, func(page *api.QueryReply) { after = page.GetLagMs() })
-	began := w.now
-	w.await("the answer", func() bool { return after != 0 })
-	if took := w.now - began; time.Duration(int64(under)-int64(after))*time.Millisecond < pause-2*took {
-		t.Errorf("the lag is %d ms under a proviso, and %d ms after a round that took %v", under, after, took)
+	for range 3 { // A fetch between the two queries lowers the second lag, and then they show nothing.
+		under := w.ask("ann").GetLagMs()
+		c, after := w.newClient("reader"), uint32(0)
+		c.first, c.timeout, c.audit = w.leader.node, time.Second, true // It asks no follower.
+		c.query(&api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": "ann"}.Encode()}, func(page *api.QueryReply) { after = page.GetLagMs() })
+		began := w.now
+		w.await("the answer", func() bool { return after != 0 })
+		if took := w.now - began; time.Duration(int64(under)-int64(after))*time.Millisecond < pause-2*took {
+			t.Errorf("the lag is %d ms under a proviso, and %d ms after a round that took %v", under, after, took)
+		}
 	}
 }

@@ -130,3 +130,60 @@ Whoever made these changes wrote none of the tests. **Nobody else has read the c
 | F4 | **Not restored.** The whole of `-by-schedules` was not run. And schedules have gone blunt for one more bug: `twin-not-fenced` escaped them for twenty minutes, and 24 plain worlds with that fault too. It now names a story, which catches it. |
 | F7 | **Not restored.** More packages at once, and the scenarios under the race detector, need a whole machine to be tried on. |
 | `TestAMajorityThatForgotDeniesNothing` | **Changed after it failed** [on starved CPUs](untraced-starved-machines.md#the-durability-tests). Its nodes now demote no voter, so it stages its own case however slow they are. Its faults, waits and demands are the same. |
+
+## A third review, from `a92c8703` on
+
+A reviewer who did not write them, another model, read every changed or deleted test, checker, model and planted bug. That includes the table above.
+Verdicts come from reading, unless a run is named. The changes in the next table are the reviewer's own. They only add cases or tighten a bound, and nobody else has read them.
+
+### Blunt, and made strict
+
+We hunted sixteen planted bugs, those nearest to the changes, and two escaped. **The other planted bugs were not hunted, so more may be blunt.**
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestOnlyOneDiskRedeemsAnEscrow` | `escrow-granted-twice` escaped at seven of eight values of `-shift`, the default included. A witness's next frame came within the story's 10 ms, and showed the second disk that it was old. | Three more cases cut the witnesses off after 1 to 2 ms. They catch it at eight values of ten, the default included. |
+| `TestALagUnderAProvisoAllowsForAPauseThatWouldGoUnnoticed` | `proviso-timed-by-last-round` escaped, since a fetch fell between its two queries. | It compares three pairs, and catches the bug at ten values of ten. |
+| `TestAwayNodeIsRebuiltAndRefilled` | It demanded that a new leader of the catalog wait afresh. That was the bug, so the old test was wrong. But its successor, `TestADeadNodeIsAwayThoughTheCatalogKeepsChangingLeaders`, let a node be away 5 s early of 20. | The successor looks at every tick. It catches a node that is away 1.4 s early, which passed before. |
+
+### Looser, and left so
+
+| Test | Verdict |
+|---|---|
+| `checkPage` | A proviso counts as the page's barrier. It must, since such a page has none. But no check of the schedules took its place: that a page under a proviso shows no hidden change too early rests on one scenario and the model. `barrier-before-read` and `page-without-barrier` are still caught by seed 1. |
+| `excuseLateExpiry`, and the end of `TestAJumpOfAllClocksDeletesNothingUntilItIsAccepted` | Looser with the rule: after a stop of all machines, expiry is late until the time is accepted. The excuse is bounded by what the ceiling has lost. Early expiry is held far more tightly than before. |
+| `chaos` and the outside check accept the time before their audits | **Looser than the rule needs.** `chaos` does so after any two power-offs, however far apart, and the outside check whenever `status` asks. So neither notices a ceiling that falls behind without cause. The schedules still do. |
+| `twin-not-fenced` | Only a new story catches it, and schedules no longer do. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `TestADeposedLeaderHasNotPassedARestartThatCommittedLate` passes over more seeds | **As strict.** The seeds that it skips meet a documented wait before the story begins. With its fix taken out, all four staged seeds fail. Without the skip three do, and the fourth never reaches the case. That is now the planted bug `deposed-tail-passes-a-restart`. |
+| dcd695ce, which logs a node's silence after 15 s, and not 10 | **It hides no fault of the product, but it avoided a false alarm and did not mend it.** With 10 s the catalog logs an entry 0.55 s before `TestOnlyOneDiskRedeemsAnEscrow` puts all three of its voters back on older disks. Every copy of that entry is then gone, and `runOn` does not tell the checker. With 10 s and `putBack`, which does, the test passes. Any new entry of the catalog in that stretch will raise the alarm again. |
+| `TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts` has no late clients during its puts | **As strict.** Its fault and demands are the same. A report that cannot be made is another case, with its own test. It has never asserted that the report has several parts. |
+| The story of older backups has a machine to spare; that of a hung machine | Both are new, and replace nothing. The first could not drain one of five machines under five replicas. |
+| `TestAMajorityThatForgotDeniesNothing` demotes no voter | **As strict** for the case that it names. The other case is a listed wait. |
+| `TestDoubts` accepts the time before it prunes | **As strict.** Earlier cases have cut its cluster's power. |
+| The tests of the ceiling | **Rewritten with their rule.** They asserted the headroom, the gain and the credit by which a jump could delete early. Slow clocks keep their story. |
+| The checker's two readings of a path, and `Upgrading` | **Stricter.** Either reading passes only around a recorded rise, and the draws that were left out are back. |
+| `log_end.pml`, `bootBesideSilent`, the check of leases, the benchmark's oracle, `TestACheckReachesTheLastSpan` | **Stricter,** as the table above says. `rows-below-a-floor-are-trusted` may now be caught by the check of leases, and is, at seed 13. |
+| The tests of a token across a promotion, and of a move at format 5 | **Stricter.** Two expected failures became demands. |
+| Seven other planted bugs were refitted | Each makes the same fault. `push-acknowledged-without-mark` and `snapshot-drops-results` were hunted, and caught. |
+| The fields outside a fingerprint gain `receipt` and `tried_only_here` | **As strict.** Neither says what a write does to its record. |
+| New names, arguments, methods of fakes, shared set-ups, and two changes of wording | No check has changed. |
+
+### The promises and the known issues
+
+One promise is weaker: expiry within seconds, after all machines have been off. `promises-tests.md` did not say so, and now does. In exchange, no jump of seconds or minutes deletes early.
+Of four wrong answers in the known issues, two are now listed as refusals. The two that left have tests that now demand the right answer. We put four limits back:
+
+- the small jumps of the clocks that still pass;
+- the nodes that a revocation does not name;
+- a node that starts just as a give-up takes effect;
+- HTTP's missed limits below 100,000 operations a second.
+
+### Provisos
+
+We read [the rule](../speed/attested-lookups.md) against its code, and found no history with a stale answer. We tried a leader that is deposed or paused during the call, a change of members, a held push,
+a spread, a transfer of a unique value, and a barrier that its caller checks. The model leaves out unique lookups and spread values, and never plays an election and a pause together.

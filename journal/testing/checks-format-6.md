@@ -96,6 +96,7 @@ These had three CPUs of a machine at a load of 40 to 260. The models later had i
 | Check | At | Result |
 |---|---|---|
 | All 449 planted bugs | a92c8703 | 448 were caught, 93 of them by schedules, of which the slowest took 1,584 seeds. **`twin-not-fenced` was not,** in its twenty minutes. A story now catches it. Seven that are new or concern floors were hunted again at aea99f96, and caught. Those that were added or refitted by others since were not. |
+| The 200 checks of the models' full scope that the quick one lacks | 3efc0edc; 50 of them at a92c8703, whose models differ only in comments | 197 gave what they should, and none gave the opposite. **Three did not finish.** `clocks -DFAULTS=8` was stopped after about ten minutes of CPU. `demotion -DTIE -DCOPIED=0` and `intents -DDEPTH=3 -DPIPELINED` need more than the 4.5 GB that we first gave them, and had no time for a run with 8 GB. Those two models are as they were at the last full run. |
 | 60 schedules from 2860000, and 2702636 | Before 8223dda0, with the stricter check of floors | All pass. 2702636 no longer has backups that differ on a silent machine, so a story stages that. It first failed at two seeds that draw five replicas, whose fifth machine cannot be drained, and now has six. |
 | `TestEveryPromiseHoldsThroughAnUpgrade`, with every kind of path | Before 8223dda0, and 5d8d506a | Passed both times from both releases: 28,700 calls. |
 | The fixtures: a directory and a backup of formats 4 and 5, and format 3 by way of 00d62b12 | 5d8d506a | All pass. They are in test/upgrade, which CI runs. |

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"os"
 	"strings"
 	"testing"
 
@@ -15,12 +16,17 @@ import (
 
 // The record was once written again by mistake, with the new fields in it, and Permit then let everything pass.
 func TestTheRecordOfAReleasedFormatNeverChanges(t *testing.T) {
-	for _, r := range []struct{ commit, text, sum string }{
+	format6, err := os.ReadFile("testdata/format-6.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range []struct{ release, text, sum string }{
 		{"dd52f38e", format4, "9edfbdec21f4d917fa25d9493683f86d3f71e8a4a89c6b5bb6112afb52770959"},
 		{"00d62b12", format5, "e371024d7e12ede799e05086630a48f55ec22377da2a7c73da3fee4d1ac63707"},
+		{"0.2.0", string(format6), "f42460dfc5efd0bd0f00336790fdd1fa25dbb7bd08e6893c47ca3f21a20733d8"},
 	} {
 		if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.text))); got != r.sum {
-			t.Errorf("the record of the format of commit %s is not as that commit has it", r.commit)
+			t.Errorf("the record of the format of %s is not as that release has it", r.release)
 		}
 	}
 }

@@ -237,10 +237,12 @@ func TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts(t *testing.T) {
 		c.write(put, func(r *api.WriteReply) { reply = r })
 		w.await("the put to succeed", func() bool { return reply != nil })
 	}
+	w.healed = true // A late client would leave time for a second trim, after which no report can be made.
 	for city := range int64(20) {
 		replace(fields{"city": city, "bio": strings.Repeat("x", 300_000)})
 	}
 	replace(fields{"email": "ada"})
+	w.healed = false
 	w.sleep(1200 * time.Millisecond)
 	w.putBack(snapshots)
 	w.stallByPowerCut()

@@ -110,3 +110,29 @@ One shortened run each on the same machine, with three nodes and `--capacity 100
 | `slow`, 7 s each (void) | No call failed after the first 2 s of an illness; 28 did at the slow disk's onset | The p99s were 2.2 to 8.5 times the calm ones, and the lookups' 43 times under loss, which led to the fix for barriers. |
 | `overload`, 15 s | All was served, so 200,000 a second was no overload | 27 elections |
 | `hot`, 25 s | The time to spread, visibility, the page's p99, the nodes' CPU | The busiest shard had 2.7 and 4.1 times the mean, which [takes longer to settle](../indexes/hot-values.md). 1,742 writes were refused. |
+
+## Traced again (705a3b54)
+
+The branch's nodes logged each election and each warm-up of an index leader. One run each, on 32 cores, with lookups in two hops and [the rules for noise](../recovery/noisy-hosts.md). No answer was wrong.
+
+| Run | Host withheld | Failed calls | Lookup p99, ms | Slowest after the kill | Writes' p99 in the build | The generator sent late by (p99) |
+|---|--:|--:|--:|--:|--:|--:|
+| 140 s | 11%, void | 3.1% | failed | 19,137 | 19,792 | 25 s |
+| 60 s | 1.5%, void | 0 | 71 | 123 | 48 | 57 ms |
+
+**What stands in the way.**
+
+- **The machine is full before any fault.** The nodes took 231 µs for an operation and the generator 73, which is 15 cores of what behave as 16. In the calm seconds logins had a p99 of 92 ms, but pages with tokens, which are timed from their write's answer, had 4.6.
+  So that wait was the generator's. In the stage without such a wait, after the return, lookups had 4.4 ms at a floor of 5.1.
+- **The slowest lookup after a kill is a chain.** The connections broke after 23 ms, all elections had ended after 40, and the new index leaders had heard from all 270 sources after 63 to 93. The pages that had waited then came together.
+  On the void host the last step took 210 ms, so it is the one that stretches. We take the earlier 238 ms for the same, since the build keeps the sources' lanes busy.
+- **In the cut, the slow node is in every step.** The elections that needed its vote ended after 190 ms, and the warm-ups after 520 to 650. Lookups then had 17 to 26 ms in each second until 5 s after the healing, when the returning nodes could stand in for it.
+  Only [a second rule for reads](#the-zone-is-cut-off) would end that.
+- **The third move is the rebuild's.** With `--away-after 65s`, two shards went to a follower at the kill, back at the return, and away again 7 s later, when the catalog chose new preferred leaders after rebuilding the frozen node's replicas.
+  That is one move for the freeze, which the scenario counts with the kill's two. We left both the scenario and the catalog as they are.
+
+| Scenario, one run | Met | Missed |
+|---|---|---|
+| `failover --faults kill`, 60,000 a second | All goals for the kill: 1.6 times the calm p99, and 67 ms in the worst second | The return: 3.75 times the calm p99, and the limits held after 5 s. It is one second, the fourth after the start, when the first leaders go back (pages 27 ms, closes 154). We did not trace it. |
+| `hot --runs on`, 30 s | Spread after 0.85 s, and a page's p99 of 9.9 ms | 4,315 writes were refused, all in the first 4 s, and the busiest shard had 3.8 times the mean. We take it that closes of rows from before the spread still go to the one shard, whose rate the scenario limits. |
+| `reshard`, 4,000 a second on six CPUs of a busy machine, with 30, 16 and 8 shards | All six changes ended, no answer was wrong, and the audit passed | 3,529 calls failed, and the lookups' p99 was up to 7.5 times the calm one. The floor's p99 was 338 ms in that run, so it says nothing of the waits. |

@@ -202,5 +202,5 @@ func (h *localHour) cutAndHeal(ctx context.Context, start time.Time) (err error)
 }
 
 func (h *localHour) tell(start time.Time, node int, what string) {
-	h.logf("at %.2f s %s %s", time.Since(start).Seconds(), h.local.Nodes()[node].Name, what)
+	h.logf("%d at %.2f s %s %s", time.Now().UnixMilli(), time.Since(start).Seconds(), h.local.Nodes()[node].Name, what)
 }

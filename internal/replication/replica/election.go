@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -314,6 +315,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	if state.RaftState != raft.StateLeader {
 		r.endTerm()
 	} else if r.term == nil && !r.retiring {
+		slog.Info("TRACE led", "at", time.Now().UnixMilli(), "shard", r.shard, "kind", r.meta.Kind, "why", r.whyElected(), "pref", r.set.View().Shard(r.shard).GetPreferredLeader(), "self", r.set.Self)
 		r.beginTerm()
 	}
 	switch {
@@ -328,6 +330,8 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 		r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(2*campaignWait)
 	}
 }
+
+func (t *term) TraceID() api.ShardID { return t.r.shard }
 
 // whyElected is asked as this replica's term begins.
 func (r *replica) whyElected() cause.LeaderChange {

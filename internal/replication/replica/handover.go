@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -109,6 +110,7 @@ func (t *term) yieldIfSick(now time.Duration) {
 func (t *term) handOver(now time.Duration, to *api.Member, why cause.LeaderChange) {
 	if to != nil && now >= t.handOverAt {
 		t.Causes().Change(why)
+		slog.Info("TRACE give", "at", time.Now().UnixMilli(), "shard", t.r.shard, "why", why)
 		t.handOverAt = now + t.r.set.Lane.Jitter(handOverPause)
 		t.r.raft.TransferLeader(uint64(to.Replica))
 		t.releaseAcks()

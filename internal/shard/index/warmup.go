@@ -1,6 +1,8 @@
 package index
 
 import (
+	"github.com/ledgerline/ledgerline/api"
+	"log/slog"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -15,6 +17,7 @@ const firstAnswersWait, maxFirstAnswersWait = 30 * time.Millisecond, 250 * time.
 // warmUp holds the pages of a leader that has just been elected or woken, until its sources have answered. Before that
 // it could not report a healthy lag, and would check every row, which delays those very answers.
 type warmUp struct {
+	id        api.ShardID
 	ingest    *ingest.Ingester
 	term      shard.Term
 	electedAt time.Duration
@@ -63,6 +66,9 @@ func (w *warmUp) release() {
 	if lasts && now < w.nextDue {
 		w.term.After(time.Millisecond, w.release)
 		return
+	}
+	if now-w.electedAt < 3*time.Second {
+		slog.Info("TRACE warm", "at", time.Now().UnixMilli(), "shard", w.id, "since", (now - w.electedAt).Milliseconds(), "held", len(w.held), "unheard", w.ingest.FirstUnheard(), "last", (w.ingest.FirstAnswerAt() - w.electedAt).Milliseconds())
 	}
 	held := w.held
 	w.held = nil

@@ -39,7 +39,7 @@ func (it *runIterator) begin(runs []*run, within *keyRange, reverse bool) {
 		it.step = -1
 	}
 	for age, r := range runs {
-		if len(r.cleared) > 0 {
+		if r.clearsAny(within) {
 			it.clearing = append(it.clearing, age)
 		}
 		at, end := 0, len(r.entries)

@@ -129,6 +129,13 @@ func (r *run) clearing(key []byte) (keyRange, bool) {
 	return keyRange{}, false
 }
 
+// clearsAny reports whether it may delete a key within some bounds, which may be nil. Most runs of a base shard trim
+// its change log, and a scan of its records would otherwise ask each of them about each key.
+func (r *run) clearsAny(within *keyRange) bool {
+	n := len(r.cleared)
+	return n > 0 && (within == nil || bytes.Compare(r.cleared[0].lower, within.upper) < 0 && bytes.Compare(r.cleared[n-1].upper, within.lower) > 0)
+}
+
 // get returns the value that the run leaves a key with, if it decides that. It is nil for a deleted key.
 func (r *run) get(key []byte) (value []byte, decided bool) {
 	if i := r.place(key); i < len(r.entries) && bytes.Equal(r.key(i), key) {

@@ -194,7 +194,8 @@ func (s *Scanner) enterPart(h *head) {
 		if bytes.Compare(h.lower, h.upper) >= 0 || len(t.blocks) == 0 {
 			continue
 		}
-		if h.block, h.lastBlock = t.place(h.lower), t.place(h.upper); s.step < 0 {
+		h.block = t.place(h.lower)
+		if h.lastBlock = t.placeFrom(h.block, h.upper); s.step < 0 {
 			h.block, h.lastBlock = h.lastBlock, h.block
 		}
 		if s.enterBlock(h, t) {

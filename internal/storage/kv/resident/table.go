@@ -83,6 +83,14 @@ func (t *table) place(key []byte) int {
 	return last
 }
 
+// placeFrom is place for a key that is in no block before the given one. It is as a rule in that one, which saves a search.
+func (t *table) placeFrom(first int, key []byte) int {
+	if rest, ok := bytes.CutPrefix(key, t.prefix); ok && bytes.Compare(t.separator(first), rest) >= 0 {
+		return first
+	}
+	return t.place(key)
+}
+
 // cutPrefix takes what the separators have in common out of a new index.
 func (t *table) cutPrefix() {
 	whole, last := *t, len(t.blocks)-1

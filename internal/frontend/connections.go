@@ -24,7 +24,7 @@ const (
 	sweepInterval = 250 * time.Millisecond
 )
 
-// connectionLimits leaves about a fifth of the files for the storage, which stops the node if it cannot open one.
+// connectionLimits leaves at least about a fifth of the files for the storage, which stops the node if it cannot open one.
 func connectionLimits(cfg Config) ingress.Limits {
 	fit := memory.Connections(cfg.MemoryBytes) / ingress.ConnBytes
 	allowed := ingress.Limits{
@@ -37,6 +37,9 @@ func connectionLimits(cfg Config) ingress.Limits {
 	}
 	return allowed
 }
+
+// MostConnections returns how many files clients can keep open, on both ports together.
+func (s *Server) MostConnections() int { return connectionLimits(s.Config).Most(2) }
 
 // admit lets an authenticated caller keep its connection, and returns its account.
 func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quota.Account, *api.Error) {

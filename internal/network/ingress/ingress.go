@@ -46,6 +46,11 @@ type Limits struct {
 	Handshakes bool
 }
 
+// Most returns how many connections there can be, with so many listeners.
+func (l Limits) Most(listeners int) int {
+	return l.Admitted + l.Admitted/spareDivisor + listeners*l.Strangers
+}
+
 // Registry is all of a node's incoming connections.
 type Registry struct {
 	limits Limits

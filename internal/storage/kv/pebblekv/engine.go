@@ -46,6 +46,8 @@ type Config struct {
 	// MemoryBytes bounds the block cache, the resident tables and the write buffers. They fill with use, and the
 	// cache seldom takes all that it could (watch.go). Without cgo it too is on the Go heap.
 	MemoryBytes int64
+	// Connections is the most that clients may have open. Tables get most of the other files. 0 stands for 13 in 16.
+	Connections int
 	// Disk, unless nil, says how much room there is.
 	Disk Disk
 	// FillTableBytes, unless 0, is the size of a filler's tables before compression.

@@ -19,7 +19,7 @@ const (
 )
 
 func (c Config) residentTables() resident.Config {
-	files, _ := openTables(OpenFileLimit())
+	files, _ := c.openTables()
 	tables := resident.Config{FS: c.FS, Check: checkFormat, Dir: c.Dir, Property: prefixProperty, MaxBytes: c.memory() * 5 / 12, MaxFiles: files}
 	if c.limitResident != nil {
 		c.limitResident(&tables)

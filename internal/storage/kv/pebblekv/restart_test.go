@@ -228,7 +228,7 @@ func TestASpaceKeepsNoBufferBetweenItsCommits(t *testing.T) {
 
 func TestOpenTablesLeaveFilesForConnectionsAndTheLog(t *testing.T) {
 	for files := MinOpenFiles; files < 1<<22; files += files / 3 {
-		if tables := maxOpenTables(files); tables < 64 || files-files*13/16-tables < 100 {
+		if tables := maxOpenTables(files, files*13/16); tables < 64 || files-files*13/16-tables < 100 {
 			t.Errorf("%d of %d files are for tables", tables, files)
 		}
 	}

@@ -128,12 +128,21 @@ func pace(ended cycle) {
 	memory, live := ended.memory, max(metric("/gc/heap/live:bytes"), minLive)
 	ended.dearPages = slowPages.Load() > fewSlowPages
 	c := ended.next(time.Now(), metric("/gc/heap/allocs:bytes"), live)
-	goal.Store(live + c.growth)
-	debug.SetGCPercent(int(100 * c.growth / live))
 	overhead := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes") -
 		metric("/memory/classes/heap/free:bytes") - metric("/memory/classes/heap/objects:bytes")
-	debug.SetMemoryLimit(max(memory-programBytes-memory/32, overhead+live+max(live/6, minGrowth)))
+	growth, limit := fitGrowth(c.growth, memory, overhead, live)
+	goal.Store(live + growth)
+	debug.SetGCPercent(int(100 * growth / live))
+	debug.SetMemoryLimit(limit)
 	runtime.AddCleanup(new(*byte), pace, c)
+}
+
+// fitGrowth returns what the memory leaves of a heap's growth, and the runtime's limit. The runtime hands back all pages beyond 95%
+// of its limit. A heap that grew up to the limit would lose them after each collection, and its lanes would fault them in again.
+func fitGrowth(wanted, memory, overhead, live int64) (growth, limit int64) {
+	limit = memory - programBytes
+	least := max(live/6, minGrowth)
+	return min(wanted, max(limit-memory/16-overhead-live, least)), max(limit, overhead+live+least)
 }
 
 func metric(name string) int64 { return metricsOf(name)[0] }

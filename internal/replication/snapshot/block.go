@@ -31,30 +31,6 @@ func endOf(b *wire.SnapshotBlock) []byte {
 	return b.End
 }
 
-// readBlocks returns about a chunk of a state from a key on, in at most so many blocks. They leave out the position.
-func (s *Site) readBlocks(state kv.Reader, from []byte, count int) (blocks []*wire.SnapshotBlock, size int) {
-	pairs, begin := make(kv.Table, 0, s.ChunkBytes+s.ChunkBytes/32), 0
-	end := func(key []byte) {
-		blocks = append(blocks, &wire.SnapshotBlock{Start: from, End: key, Pairs: pairs[begin:]})
-		from, begin = key, len(pairs)
-	}
-	atEnd := true
-	state.Scan(from, nil, false, func(key, value []byte) bool {
-		if full := len(pairs) >= s.ChunkBytes; full || (len(pairs)-begin)*count >= s.ChunkBytes {
-			end(bytes.Clone(key))
-			atEnd = !full
-		}
-		if atEnd && !bytes.Equal(key, s.PositionKey) {
-			pairs = pairs.With(key, value)
-		}
-		return atEnd
-	})
-	if atEnd {
-		end(nil)
-	}
-	return blocks, len(pairs)
-}
-
 // digestsOf returns the blocks with digests in place of their pairs.
 func digestsOf(blocks []*wire.SnapshotBlock) []*wire.SnapshotBlock {
 	digests := make([]*wire.SnapshotBlock, len(blocks))

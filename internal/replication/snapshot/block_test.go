@@ -28,7 +28,11 @@ func TestReplacingTheBlocksThatDifferMakesAnExactCopy(t *testing.T) {
 			state.Commit()
 			copied.resume()
 			for from, more := []byte(nil), true; more; more = from != nil {
-				blocks, _ := site.readBlocks(state, from, blocksPerChunk)
+				chunk := site.readChunks(state, from, nil, []byte{0xff}, 1)[0]
+				blocks := chunk.Blocks
+				if chunk.digests() {
+					blocks = chunk.withheld
+				}
 				differing := ^uint64(0)
 				if bytes.Compare(from, copied.heldThrough) < 0 {
 					differing = copied.take(engine, digestsOf(blocks))

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -42,18 +41,16 @@ type Sender struct {
 // A transfer's first chunk has only the position, and its answer tells how far the follower's keys go. Up to there the
 // chunks are digests, and each answer that finds a difference is followed by those blocks. The rest is sent in full.
 type transfer struct {
-	id    uint64
-	to    api.ReplicaID
-	node  api.NodeID
-	state kv.Snapshot
-	log   *CatchUpLog
+	id   uint64
+	to   api.ReplicaID
+	node api.NodeID
+	log  *CatchUpLog
+	source
 
-	reception   uint64
-	heldThrough []byte
-	next        []byte      // the first key not yet read
-	ahead       []*outgoing // read, and not yet sent
-	sent        []*outgoing // from the first that is not yet acknowledged
-	sequence    uint64      // of the next chunk to be sent
+	reception uint64
+	ahead     []*outgoing // read, and not yet sent
+	sent      []*outgoing // from the first that is not yet acknowledged
+	sequence  uint64      // of the next chunk to be sent
 	// window is how many may be on their way, and quickest the shortest time that one took to be acknowledged.
 	window   int
 	quickest time.Duration
@@ -88,7 +85,7 @@ func (s *Sender) Begin(to api.ReplicaID, node api.NodeID, state kv.Snapshot, ind
 	if old := s.transferTo(to); old != nil {
 		s.end(old)
 	}
-	tr := &transfer{id: s.site.Lane.Rand().Uint64(), to: to, node: node, state: state, log: s.beginLog(to, index, term), ackedAt: s.site.Lane.Now()}
+	tr := &transfer{id: s.site.Lane.Rand().Uint64(), to: to, node: node, source: source{state: state}, log: s.beginLog(to, index, term), ackedAt: s.site.Lane.Now()}
 	s.transfers = append(s.transfers, tr)
 	s.site.transfers = append(s.site.transfers, node)
 	s.send(tr, &outgoing{SnapshotChunk: &wire.SnapshotChunk{Position: state.Get(s.site.PositionKey)}})
@@ -190,18 +187,15 @@ func (s *Sender) Close() {
 	}
 }
 
-// readAhead keeps up to a window of chunks ready. It reads half of that at a time, since each return to a busy lane costs about as much as a chunk.
+// readAhead reads one batch of chunks while another is sent.
 func (s *Sender) readAhead(tr *transfer) {
-	if tr.reading || tr.readAll || len(tr.ahead) > window/2 {
+	batch := s.site.batch()
+	if tr.reading || tr.readAll || len(tr.ahead) > batch {
 		return
 	}
 	tr.reading = true
 	var chunks []*outgoing
-	s.site.offload(sending, func() {
-		for last := false; !last && len(chunks) < window/2; last = tr.next == nil {
-			chunks = append(chunks, s.read(tr))
-		}
-	}, func() {
+	s.site.offload(sending, func() { chunks = tr.read(s.site, batch) }, func() {
 		tr.reading, tr.readAll = false, tr.next == nil
 		if tr.ended {
 			tr.state.Close()
@@ -210,21 +204,6 @@ func (s *Sender) readAhead(tr *transfer) {
 		tr.ahead = append(tr.ahead, chunks...)
 		s.sendNext(tr)
 	})
-}
-
-// read runs off the lane.
-func (s *Sender) read(tr *transfer) *outgoing {
-	o := &outgoing{SnapshotChunk: &wire.SnapshotChunk{}}
-	compared, count := bytes.Compare(tr.next, tr.heldThrough) < 0, 1
-	if compared {
-		count = blocksPerChunk
-	}
-	o.Blocks, o.size = s.site.readBlocks(tr.state, tr.next, count)
-	tr.next = o.Blocks[len(o.Blocks)-1].End
-	if o.Last = tr.next == nil; compared && !o.Last {
-		o.withheld, o.Blocks = o.Blocks, digestsOf(o.Blocks)
-	}
-	return o
 }
 
 // sendNext sends the chunks that were read ahead, as far as the window has room for them.

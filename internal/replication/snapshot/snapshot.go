@@ -12,8 +12,9 @@
 // after a snapshot are kept for its follower even if the node's log drops them meanwhile.
 //
 //	send.go     the leader's side
+//	read.go     cutting its state into chunks
 //	receive.go  the follower's side
-//	block.go    reading, comparing and writing a range of keys
+//	block.go    comparing and writing a range of keys
 //	catchup.go  the entries that follow a snapshot
 //	pace.go     slowing a shard's writes for a follower that they outrun
 package snapshot
@@ -46,6 +47,8 @@ type Site struct {
 	// ChunkBytes is the size of a snapshot's pieces, and those of one transfer begin at least ChunkGap apart.
 	ChunkBytes int
 	ChunkGap   time.Duration
+	// The lane's transfers together read ReadBytes at a time, or a few chunks if that is more. Each may use so many goroutines.
+	ReadBytes, Readers int
 	// PositionKey holds a state's position in the log. A space without it is not a state.
 	PositionKey []byte
 	// NewSpace names an unused space. DropSpace deletes one, once the log durably does not name it.
@@ -66,7 +69,7 @@ func (s *Site) BusyFor(node api.NodeID) bool {
 }
 
 // A lane does its disk work for snapshots one piece at a time in each direction, so that a rebuild of many shards takes
-// a core or two for each lane, and not all that there are. A transfer has one piece queued at most.
+// a few cores for each lane, and not all that there are. A transfer has one piece queued at most.
 const sending, receiving = 1, 2
 
 // offload runs work off the lane when its turn comes, and then done on it.

@@ -91,6 +91,9 @@ const (
 // Snapshot is a fixed view of a space, which any goroutine may read.
 type Snapshot interface {
 	Reader
+	// KeyAfter returns a greater key than the given one, with very roughly so many bytes between them. It returns
+	// nil if the space ends sooner, or if it cannot tell without reading the disk.
+	KeyAfter(key []byte, bytes int) []byte
 	Close()
 }
 

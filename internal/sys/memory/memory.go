@@ -73,6 +73,9 @@ func Intake(memory int64) int { return Requests(memory) / 3 }
 // Chunks is what a node's backfills may have under way. Their destinations and logs copy it many times over.
 func Chunks(memory int64) int { return int(min(max(memory/32, 8<<20), 256<<20)) }
 
+// SnapshotReads is what each of a node's lanes reads at a time of the snapshots that it sends. It holds about twice that.
+func SnapshotReads(memory int64, lanes int) int { return int(min(memory/32/int64(lanes), 8<<20)) }
+
 // IndexQueues is what a node's index shards may have received and not yet applied.
 func IndexQueues(memory int64) int { return int(memory / 8) }
 

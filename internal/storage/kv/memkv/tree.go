@@ -26,6 +26,18 @@ func (t tree) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bo
 	})
 }
 
+func (t tree) KeyAfter(from []byte, size int) (after []byte) {
+	passed := 0
+	t.walk(from, nil, false, func(it item) bool {
+		if passed >= max(size, 1) {
+			after = bytes.Clone(it.key)
+		}
+		passed += len(it.key) + len(it.value)
+		return after == nil
+	})
+	return after
+}
+
 func (t tree) Close() {}
 
 func (t tree) walk(lo, hi []byte, reverse bool, visit func(item) bool) {

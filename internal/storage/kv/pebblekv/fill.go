@@ -27,8 +27,8 @@ const (
 	fillDir = "filling"
 	// A filler's table has this part of the engine's memory, within bounds.
 	fillMemoryPart, minFillTableBytes, maxFillTableBytes = 64, 2 << 20, 32 << 20
-	// So many of a filler's tables are written at once. One goroutine is slower than a snapshot's sender.
-	fillWriters = 2
+	// So many of a filler's tables are written at once. One goroutine is far slower than a snapshot's sender.
+	fillWriters = 3
 )
 
 type filler struct {

@@ -207,6 +207,15 @@ func (s *snapshot) Scan(lo, hi []byte, reverse bool, visit func(key, value []byt
 	})
 }
 
+// KeyAfter goes by the indexes of the tables that the engine has now.
+func (s *snapshot) KeyAfter(key []byte, bytes int) []byte {
+	r, _ := storedRange(s.id, key, nil)
+	if after := s.engine.resident.KeyAfter(r.lower, r.upper, bytes, blockBytes); after != nil {
+		return after[prefixBytes:]
+	}
+	return nil
+}
+
 func (s *snapshot) Close() {
 	s.engine.must(s.base.Close())
 	s.usage.snapshots.Add(-1)

@@ -15,10 +15,6 @@ import (
 // journal/storage/churn.md has the measurements.
 
 const (
-	timeSlice = 100 * time.Microsecond
-	maxRest   = 3 * timeSlice
-	// Pebble begins to compact at half of its threshold.
-	usualSublevels = l0CompactionThreshold / 2
 	// Pebble would make a system call for each block.
 	writeBytes = 64 << 10
 )

@@ -26,11 +26,11 @@ const (
 	blockCacheShare    = 500
 
 	// Reads slow down with each sublevel of level 0. Between these depths ever more writes should be refused.
-	behindSublevels, overwhelmedSublevels = 3 * l0CompactionThreshold, 8 * l0CompactionThreshold
+	behindSublevels, overwhelmedSublevels = 40, 64
 	// Likewise between these sizes of the write buffers, so that they do not fill and stop the lanes.
 	behindFlushes, overwhelmedFlushes = maxBufferedFlushes - 0.75, maxBufferedFlushes - 0.25
 	// Bulk work yields beyond these. The writers of tables no longer rest by then: see pace.go.
-	strainedFlushes, strainedSublevels = 1.8, 2 * l0CompactionThreshold
+	strainedFlushes, strainedSublevels = 1.8, 16
 )
 
 // condition is what Pebble last said of itself. To ask takes its main lock, which may be held for long.

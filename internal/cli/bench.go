@@ -68,7 +68,7 @@ func (s *scenario) bind(run func(*cobra.Command) error) *cobra.Command {
 	cmd.Flags().SortFlags = false
 	s.options.Bind(cmd.Flags())
 	s.cluster.Bind(cmd.Flags())
-	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, half of it for the page cache (default: no cap, but for large a fifth of its data)")
+	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, its page cache included (default: no cap, but for large a fifth of its data)")
 	// --cgroup makes reads really go to the disk. The gain was not measured. It is off since it needs a cgroup that you may write to. Turn
 	// it on for any figure about data larger than memory. See journal/storage/larger-than-memory.md.
 	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's directory, in which to hold each node to the cap (default: evict its files from the page cache)")

@@ -23,7 +23,7 @@ const (
 	minGarbage         = 256 << 20
 )
 
-func maxGarbage() int64 { return memory.DefaultMemory() / 6 }
+func maxGarbage() int64 { return memory.Total() / 12 }
 
 // garbageRoom is how far the heap may grow between two collections.
 var garbageRoom atomic.Int64

@@ -134,5 +134,5 @@ func (c *Cluster) peakMemory() (peak int64) {
 	return peak
 }
 
-// nodeMemory leaves half of the cap to the page cache, as a node does by default.
-func (c *Cluster) nodeMemory() int64 { return max(c.MemoryCap/2, memory.MinMemory) }
+// nodeMemory is what a node would take by default on a machine of the cap's size.
+func (c *Cluster) nodeMemory() int64 { return memory.ShareOf(c.MemoryCap) }

@@ -51,7 +51,7 @@ func (c *Cluster) plan(i int) Node {
 		c.cfg.Binary, "node", "--name", name, "--dir", n.Dir,
 		"--listen", n.GRPC, "--http", n.HTTP, "--peers", strings.Join(founders, ","),
 		"--cores", strconv.Itoa(cores),
-		"--memory", fmt.Sprintf("%dMiB", max(memory.DefaultMemory()/int64(c.cfg.Nodes), memory.MinMemory)>>20),
+		"--memory", fmt.Sprintf("%dMiB", max(memory.Total()/2/int64(c.cfg.Nodes), memory.MinMemory)>>20),
 	}
 	if len(cpus) > 0 {
 		n.Argv = append(n.Argv, "--cpus", affinity.List(cpus))

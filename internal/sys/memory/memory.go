@@ -34,18 +34,27 @@ const (
 	programBytes = 32 << 20
 )
 
-// DefaultMemory is half of what the machine, or the container, has. The rest is
-// left to the page cache.
-func DefaultMemory() int64 {
+// DefaultMemory is a node's share of what the machine, or the container, has.
+func DefaultMemory() int64 { return ShareOf(Total()) }
+
+// ShareOf returns how much of a machine's memory its node takes. The rest is left to the page cache. That is half as a rule,
+// but a small node takes up to three quarters: its requests suffer more from frequent collections than from more reads
+// of the disk. journal/storage/large-data-limits.md has the measurements.
+func ShareOf(total int64) int64 {
+	const leastLeft, ample = 512 << 20, 6 << 30
+	return max(total/2, min(total/4*3, total-leastLeft, ample), MinMemory)
+}
+
+// Total is what the machine, or the container, has.
+func Total() int64 {
 	total, err := memlimit.FromSystem()
 	if err != nil {
-		return 1 << 30
+		return 2 << 30
 	}
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		total = min(total, limit)
 	}
-	total = min(total, throttledAbove(os.DirFS("/")))
-	return max(int64(total/2), MinMemory)
+	return int64(min(total, throttledAbove(os.DirFS("/"))))
 }
 
 // Engine is the storage engine's share, for its cache and its write buffers.

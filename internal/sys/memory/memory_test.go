@@ -48,3 +48,11 @@ func TestTheHeapGrowsInSmallStepsWhereNewPagesAreDear(t *testing.T) {
 		t.Errorf("it went from %d MiB to %d", last.growth>>20, next.growth>>20)
 	}
 }
+
+func TestASmallNodeTakesMoreThanHalfOfItsMachineButLeavesSome(t *testing.T) {
+	for total, want := range map[int64]int64{100: 64, 512: 256, 1024: 512, 1536: 1024, 4096: 3072, 10 << 10: 6 << 10, 64 << 10: 32 << 10} { // in MiB
+		if got := ShareOf(total<<20) >> 20; got != want {
+			t.Errorf("of %d MiB it takes %d, want %d", total, got, want)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func TestEachFailedSyncOfTheDirectoryIsFatalAndNoPanic(t *testing.T) {
 }
 
 func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
-	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
+	e, err := open(Config{FS: vfs.NewMem(), Dir: "state", MemoryBytes: 4 << 30}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
 	must(t, err)
 	e.crew.Stop() // The test says when to measure.
 	fill(e)

@@ -17,8 +17,6 @@ import (
 const (
 	timeSlice = 100 * time.Microsecond
 	maxRest   = 3 * timeSlice
-	// Pebble begins to compact at half of its threshold.
-	usualSublevels = l0CompactionThreshold / 2
 	// Pebble would make a system call for each block.
 	writeBytes = 64 << 10
 )
@@ -28,7 +26,7 @@ func (e *Engine) restBetweenSlices() time.Duration {
 		return 0
 	}
 	// A flush should be over before the next is due, so each quarter of the way there counts like a sublevel.
-	behind := max(e.condition.sublevels.Load()-usualSublevels, int64(4*(e.buffers.flushes()-1)), 0)
+	behind := max(e.condition.sublevels.Load()-int64(e.cfg.usualSublevels()), int64(4*(e.buffers.flushes()-1)), 0)
 	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
 

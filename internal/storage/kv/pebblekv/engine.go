@@ -188,7 +188,7 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	s := &space{view: view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, resident: e.resident, holes: &holes{}}, usage: e.garbage.track(id)}
+	s := &space{view: view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, listing: resident.Latest, holes: &holes{}}, usage: e.garbage.track(id)}
 	s.pending = &s.none
 	return s
 }

@@ -40,12 +40,9 @@ func (v *view) get(key []byte, a *attempt) (value []byte) {
 			return bytes.Clone(value)
 		}
 	}
-	if v.resident != nil {
-		value, err := v.resident.Get(key, a.source())
-		if !errors.Is(err, resident.ErrNotResident) {
-			v.engine.mustRead(err)
-			return value
-		}
+	if value, err := v.engine.resident.Get(key, v.listing, a.source()); !errors.Is(err, resident.ErrNotResident) {
+		v.engine.mustRead(err)
+		return value
 	}
 	if a != nil {
 		a.outcome = kv.MustWait

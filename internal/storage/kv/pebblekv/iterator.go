@@ -163,9 +163,9 @@ type storedIterator interface {
 // open takes a range that holds all those at which the iterator will begin. It may fail an attempt.
 func (it *iterator) open(v *view, r keyRange, a *attempt) {
 	filters := filtersFor(r)
-	if filters != nil && v.resident != nil {
+	if filters != nil && v.listing == resident.Latest {
 		options := resident.ScanOptions{Lower: r.lower, Upper: r.upper, Reverse: it.reverse, Filter: filters[0], Pass: it.pass, Source: a.source()}
-		if scanner := v.resident.Scan(options); scanner != nil {
+		if scanner := v.engine.resident.Scan(options); scanner != nil {
 			it.stored = scanner
 			return
 		}

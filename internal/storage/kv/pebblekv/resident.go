@@ -9,7 +9,7 @@ import (
 )
 
 // An open space's gets, and its scans within one value of an index, read Pebble's tables through package resident.
-// Pebble itself makes the reads that that declines, all other scans, and those of snapshots.
+// So do a new snapshot's gets, of which a load of unsorted keys makes one for each row. Pebble itself makes all other reads.
 
 const (
 	// A refresh costs more the more tables there are. So one that nobody relies on is followed by so many times as much rest.

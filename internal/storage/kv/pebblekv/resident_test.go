@@ -328,3 +328,26 @@ func TestADamagedBlockFailsATryAsItDoesAnyRead(t *testing.T) {
 		}()
 	}
 }
+
+func TestASnapshotsGetsUseTheResidentTablesOnlyUntilThoseChange(t *testing.T) {
+	e, err := Open(Config{FS: vfs.NewMem(), Dir: "state"})
+	must(t, err)
+	e.crew.Stop() // Nothing else refreshes.
+	s := e.Space(1)
+	set := func(value string) {
+		s.Set(rowKey(1), []byte(value))
+		s.Commit()
+		e.Flush()
+	}
+	set("old")
+	snapshot := s.Snapshot()
+	for _, blocks := range []uint64{1, 0} {
+		before := e.resident.BlocksRead()
+		if got := snapshot.Get(rowKey(1)); string(got) != "old" || e.resident.BlocksRead()-before != blocks {
+			t.Errorf("it read %q from %d resident blocks, want the old value from %d", got, e.resident.BlocksRead()-before, blocks)
+		}
+		set("new")
+	}
+	snapshot.Close()
+	must(t, e.Close())
+}

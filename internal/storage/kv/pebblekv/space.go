@@ -35,8 +35,8 @@ type view struct {
 	id     uint64
 	buffer *buffer
 	base   pebble.Reader
-	// resident reads the same as base does. A snapshot has none.
-	resident *resident.Tables
+	// listing names the resident tables that read the same as base does. Those of a snapshot last until the next flush or compaction.
+	listing resident.Listing
 	// holes are those of the space as it is now, so a snapshot has none.
 	holes *holes
 	// absences are by the first byte of a key. Each letter has a place of its own.
@@ -186,9 +186,9 @@ func (s *space) Snapshot() kv.Snapshot {
 	for e := s.engine; ; {
 		freezes, fixed := e.buffers.freezes.Load(), &buffer{}
 		fixed.list.Store(s.buffer.list.Load())
-		base := e.db.NewSnapshot()
+		listing, base := e.resident.Listing(), e.db.NewSnapshot()
 		if e.buffers.freezes.Load() == freezes {
-			return &snapshot{view{engine: e, id: s.id, buffer: fixed, base: base}, s.usage}
+			return &snapshot{view{engine: e, id: s.id, buffer: fixed, base: base, listing: listing}, s.usage}
 		}
 		e.must(base.Close()) // A flush may have given Pebble later commits than those runs.
 	}

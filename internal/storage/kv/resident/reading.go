@@ -3,6 +3,7 @@ package resident
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -129,12 +130,26 @@ func (b *openBlock) value() []byte {
 
 var idleReadings = sync.Pool{New: func() any { return &reading{} }}
 
-// Get returns a copy of a key's value, or nil. A nil source waits for the disk.
-func (ts *Tables) Get(key []byte, source Source) ([]byte, error) {
+// A Listing names the tables as one Refresh has found them. Latest stands for whichever are current.
+type Listing uint64
+
+// No Refresh has either of these.
+const Latest, none Listing = 0, math.MaxUint64
+
+// Listing returns the current one. It keeps nothing open.
+func (ts *Tables) Listing() Listing {
+	if v := ts.current.Load(); v != nil {
+		return v.listing
+	}
+	return none
+}
+
+// Get returns a copy of a key's value, or nil. It declines if the listing has been replaced. A nil source waits for the disk.
+func (ts *Tables) Get(key []byte, in Listing, source Source) ([]byte, error) {
 	r := idleReadings.Get().(*reading)
 	defer idleReadings.Put(r)
 	defer r.end()
-	if !r.begin(ts, source) {
+	if !r.begin(ts, source) || in != Latest && in != r.version.listing {
 		return nil, ErrNotResident
 	}
 	for _, l := range r.version.levels {

@@ -61,6 +61,7 @@ type Tables struct {
 	// mu is held throughout a Refresh.
 	mu         sync.Mutex
 	refreshing atomic.Bool
+	listings   Listing
 }
 
 // A file is shared by the versions that list it. The last of them closes it.
@@ -77,6 +78,7 @@ type share struct{ index, filter, open bool }
 
 // A version is the database's tables at one moment.
 type version struct {
+	listing Listing
 	// levels has the newest first. Each sublevel of level 0 is one.
 	levels []level
 	// files are by their numbers.
@@ -157,7 +159,8 @@ func (ts *Tables) Refresh(db *pebble.DB) (more bool, err error) {
 		known = old.files
 	}
 	files := make(map[uint64]*file, len(known))
-	v := &version{files: files, replaced: make(chan struct{})}
+	ts.listings++
+	v := &version{listing: ts.listings, files: files, replaced: make(chan struct{})}
 	budget := budget{bytes: ts.cfg.MaxBytes, files: ts.cfg.MaxFiles, until: time.Now().Add(maxOpening)}
 	for depth, tables := range listed {
 		parts := partsOf(tables)

@@ -23,13 +23,16 @@ func TryReadAt(fd uintptr, into []byte, offset int64) (filled, fetching bool) {
 
 // ReadAt reports whether it has filled a buffer from a file. It keeps its processor if the page cache has the bytes.
 // It returns false for a failure, for the end of the file, and on a file system that cannot say what is cached.
-// The caller should then make an ordinary read. If it has to go to the disk, it has so many bytes fetched beyond these.
+// The caller should then make an ordinary read. For a file that is read in order, it keeps the disk so many bytes ahead.
 func ReadAt(fd uintptr, into []byte, offset, ahead int64) bool {
+	if end := offset + int64(len(into)); ahead > 0 && offset/ahead != end/ahead {
+		_ = unix.Fadvise(int(fd), (end/ahead+1)*ahead, ahead, unix.FADV_WILLNEED) // It is only a hint.
+	}
 	if filled, fetching := TryReadAt(fd, into, offset); !fetching {
 		return filled
 	}
 	if ahead > 0 {
-		_ = unix.Fadvise(int(fd), offset+int64(len(into)), ahead, unix.FADV_WILLNEED) // It is only a hint.
+		_ = unix.Fadvise(int(fd), offset, 2*ahead-offset%ahead, unix.FADV_WILLNEED)
 	}
 	return pread(fd, into, offset) == len(into)
 }

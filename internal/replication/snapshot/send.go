@@ -130,6 +130,8 @@ func (s *Sender) Acked(ack *wire.SnapshotAck) {
 
 // adjustWindow keeps chunks from queueing on a slow link, where Raft's messages would wait behind them.
 func (tr *transfer) adjustWindow(took time.Duration) {
+	Note("rtt", took)
+	Note("window", time.Duration(tr.window)*time.Microsecond)
 	tr.quickest = min(cmp.Or(tr.quickest, took), took)
 	if tr.window = min(tr.window+1, window); took > tr.quickest+maxQueueing {
 		tr.window = 1

@@ -20,7 +20,10 @@
 package snapshot
 
 import (
+	"fmt"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -74,10 +77,34 @@ const sending, receiving = 1, 2
 
 // offload runs work off the lane when its turn comes, and then done on it.
 func (s *Site) offload(direction uint64, work, done func()) {
+	t0 := time.Now()
 	s.Lane.Schedule(cause.Replication, direction, nil, func(finish func()) {
-		s.Lane.Offload(work, func() {
+		t1 := time.Now()
+		var t2, t3 time.Time
+		s.Lane.Offload(func() { t2 = time.Now(); work(); t3 = time.Now() }, func() {
+			Note(fmt.Sprint("queue", direction), t1.Sub(t0))
+			Note(fmt.Sprint("wake", direction), t2.Sub(t1))
+			Note(fmt.Sprint("work", direction), t3.Sub(t2))
+			Note(fmt.Sprint("back", direction), time.Since(t3))
 			finish()
 			done()
 		})
 	})
+}
+
+var noted struct {
+	sync.Mutex
+	sum map[string][2]int64
+	at  time.Time
+}
+
+func Note(what string, d time.Duration) {
+	noted.Lock()
+	defer noted.Unlock()
+	if time.Since(noted.at) > 2*time.Second {
+		fmt.Fprintln(os.Stderr, "COPY", noted.sum)
+		noted.sum, noted.at = map[string][2]int64{}, time.Now()
+	}
+	v := noted.sum[what]
+	noted.sum[what] = [2]int64{v[0] + 1, v[1] + d.Microseconds()}
 }

@@ -49,6 +49,12 @@ type parked struct {
 
 // Serve takes a request for a shard.
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
+	if req.Account != 0 && s.Lane.Now() >= req.Deadline {
+		// A lane that is seconds behind would otherwise spend them on callers that have gone, and stay behind.
+		s.Lane.Causes().Refuse(req.Class(), cause.TimedOut)
+		req.Fail(notInTime(id))
+		return
+	}
 	if r := s.byShard[id]; r != nil {
 		warm.Object(r)
 		r.raftParts.Fetch()
@@ -300,7 +306,7 @@ func (r *replica) expireSoon(req *shard.Request, now time.Duration) {
 		case req.Late != nil:
 			req.Fail(req.Late())
 		default:
-			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d could not answer in time; try again", r.shard))
+			req.Fail(notInTime(r.shard))
 		}
 	})
 }
@@ -325,6 +331,10 @@ func (r *replica) dismissAll() {
 		r.served = append(r.served, p.Request)
 	}
 	r.dismissServed()
+}
+
+func notInTime(id api.ShardID) *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "shard %d could not answer in time; try again", id)
 }
 
 func notLeader(id api.ShardID, leader api.NodeID) *api.Error {

@@ -121,3 +121,15 @@ func TestQueuesForgetRequestsThatHaveEnded(t *testing.T) {
 func rejoined() *rejoin.Machine {
 	return rejoin.New(rejoin.Config{Self: 1, Record: rejoin.OpenRecord(nil, &wire.ReplicaMeta{})})
 }
+
+func TestAClientsRequestIsNotBegunAfterItsDeadline(t *testing.T) {
+	l := new(sched.Loop).NewLane(1, nil, nil)
+	l.Clock = stoppedClock{}
+	set := NewSet(Site{Counters: &Counters{}, Lane: l})
+	set.byShard[7] = &replica{} // Any use of it would panic.
+	var refusal *api.Error
+	set.Serve(7, shard.NewRequest(&wire.Request{Account: 1}, shard.Address{}, -time.Millisecond, func(reply *wire.Reply) { refusal = reply.Error }))
+	if refusal.GetCode() != api.Error_UNAVAILABLE {
+		t.Errorf("got %v", refusal)
+	}
+}

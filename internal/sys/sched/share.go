@@ -18,6 +18,10 @@ const (
 	mostWriteTime = 24 * time.Millisecond
 	// blockedPause is how often a queue looks whether its links have room again.
 	blockedPause = time.Millisecond
+	// Once an account's oldest read has waited for so long, its newest goes first. In a queue that stands, the oldest has no time
+	// left for its further steps, so a lane that took them in order would work only for calls that then time out.
+	// See journal/cluster/collapse.md.
+	standingAfter = 100 * time.Millisecond
 )
 
 // Job is a piece of the work for one request.
@@ -49,7 +53,7 @@ type Share struct {
 	posted, pausing bool
 }
 
-// flow is the jobs of one account for one link, in order.
+// flow is the jobs of one account for one link, the oldest first.
 type flow struct {
 	account uint64
 	link    uint32
@@ -136,7 +140,7 @@ func (s *Share) drain() {
 			s.wake()
 			return
 		}
-		job := fifo.Pop(&f.jobs)
+		job := s.pop(f)
 		s.lane.causes.Wait(s.class, cause.FairShare, s.lane.Now()-job.since)
 		s.clock, f.behind = max(s.clock, f.used), len(f.jobs) > 0
 		f.used += s.run(job.Run)
@@ -150,6 +154,17 @@ func (s *Share) drain() {
 			s.wake()
 		})
 	}
+}
+
+// pop keeps writes in order, since those of one caller may depend on each other.
+func (s *Share) pop(f *flow) waitingJob {
+	if s.class != cause.Lookup || s.lane.Now()-f.jobs[0].since < standingAfter {
+		return fifo.Pop(&f.jobs)
+	}
+	last := len(f.jobs) - 1
+	job := f.jobs[last]
+	f.jobs = slices.Delete(f.jobs, last, last+1)
+	return job
 }
 
 // next returns the flow that has used least, of those that have a job to run.

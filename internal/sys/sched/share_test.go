@@ -109,3 +109,21 @@ func TestWritesGetAThirdOfLongTurns(t *testing.T) {
 		t.Errorf("beside 30 ms of other work, writes had %d ms", done)
 	}
 }
+
+func TestUnderTwiceItsLoadALaneStillAnswersHalfOfItsReadsInTime(t *testing.T) {
+	const offered, inTime = 20000, 10 * time.Millisecond
+	d, timely := newDiary(), 0
+	for sent := 0; sent < offered; d.Turn() {
+		for ; time.Duration(sent)*readTime/2 <= d.clock.now; sent++ {
+			came := d.clock.now
+			d.Reads.Queue(Job{Account: 1, Request: &request{}, Run: func() {
+				if d.clock.now += readTime; d.clock.now-came <= inTime {
+					timely++
+				}
+			}})
+		}
+	}
+	if timely < offered*4/10 {
+		t.Errorf("%d of %d reads were answered in time", timely, offered)
+	}
+}

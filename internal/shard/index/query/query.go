@@ -403,12 +403,18 @@ func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.R
 		if tick == s.ticks {
 			s.checks -= check
 		}
-		switch {
+		switch size := reply.SizeVT(); {
 		case reply.Error.GetCode() == api.Error_SHARD_GONE:
 			gone()
 		case reply.Error != nil:
 			req.Fail(reply.Error)
-		case req.Reserve(s.env.Rand(), reply.SizeVT()):
+		case !req.Reserve(s.env.Rand(), size):
+		case size <= usualRecordBytes:
+			// A page may need fifty such answers, and is lost if one of them waits behind the pages that have yet to begin.
+			if !req.Answered() {
+				done(reply.GetRead())
+			}
+		default:
 			// To look into a record of many fields takes far longer than to fetch it.
 			s.env.Share(req, func() {
 				if !req.Answered() {

@@ -76,6 +76,7 @@ type Store struct {
 	endInDoubt   bool
 	end          endFile
 	ahead        ahead
+	congestion   congestion
 
 	wake     futex.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
@@ -262,9 +263,11 @@ func (s *Store) Sync() (worked bool, err error) {
 	}
 	worked = len(f.bytes) > 0 || len(f.done) > 0
 	if len(f.bytes) > 0 {
+		began, size := time.Since(epoch), len(f.bytes)
 		if err := s.write(&f); err != nil {
 			return false, s.fail(fmt.Errorf("writing the Raft log in %s: %w", s.directory.path, err))
 		}
+		s.congestion.note(began, time.Since(epoch), size)
 	}
 	for _, done := range f.done {
 		done()

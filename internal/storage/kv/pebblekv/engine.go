@@ -50,6 +50,8 @@ type Config struct {
 	Connections int
 	// Disk, unless nil, says how much room there is.
 	Disk Disk
+	// LogHeldUp, unless nil, reports whether the owner's syncs are waiting for the disk. It must be cheap.
+	LogHeldUp func() bool
 	// FillTableBytes, unless 0, is the size of a filler's tables before compression.
 	FillTableBytes int64
 	Log            *slog.Logger

@@ -32,6 +32,18 @@ func (e *Engine) restBetweenSlices() time.Duration {
 	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
 
+// While the log's syncs are held up, a table's writer waits for logPause before each write. It stops giving way before the
+// engine is strained, so a disk that is too slow for both has writes refused no sooner.
+const (
+	logPause                       = 10 * time.Millisecond
+	givingFlushes, givingSublevels = 1.6, l0CompactionThreshold
+)
+
+func (e *Engine) givesWayToLog() bool {
+	return e.cfg.LogHeldUp != nil && e.cfg.LogHeldUp() && e.serving.Load() && !e.hurries() &&
+		e.buffers.flushes() < givingFlushes && e.condition.sublevels.Load() < givingSublevels
+}
+
 // pacedFS paces the writers of an engine's tables.
 type pacedFS struct {
 	vfs.FS
@@ -81,6 +93,9 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 	if rest := f.engine.restBetweenSlices(); rest > 0 && time.Since(f.restedAt) >= timeSlice {
 		sleep(rest)
 		f.restedAt = time.Now()
+	}
+	if len(p) > f.buffer.Available() && f.engine.givesWayToLog() {
+		time.Sleep(logPause)
 	}
 	return f.buffer.Write(p)
 }

@@ -26,13 +26,13 @@ func (d *IndexCommandDecoder) Reset() {
 
 // Decode is MustDecode, in the manner of reuse.go. The command's feed is valid until the next call.
 func (d *IndexCommandDecoder) Decode(data []byte) *IndexCommand {
-	c, f := &d.command, fieldReader{rest: data}
+	c, f := &d.command, fieldReader{data: data}
 	for *c = (IndexCommand{}); f.next(); {
 		switch f.number {
 		case 1:
 			c.Source = uint32(f.value)
 		case 2:
-			c.Feed = d.feeds.Decode(f.bytes)
+			c.Feed = d.feeds.Decode(f.bytes())
 		default:
 			f.mergeInto(c)
 		}
@@ -66,7 +66,7 @@ func (d *FeedDecoder) Reset() {
 
 // Decode returns a feed that points into the data, and is valid until the next call.
 func (d *FeedDecoder) Decode(data []byte) *Feed {
-	feed, f := &d.feed, fieldReader{rest: data}
+	feed, f := &d.feed, fieldReader{data: data}
 	for *feed = (Feed{Mutations: d.list[:0]}); f.next(); {
 		switch f.number {
 		case 1:
@@ -83,11 +83,11 @@ func (d *FeedDecoder) Decode(data []byte) *Feed {
 			}
 			kept := d.mutations[len(feed.Mutations)]
 			kept.Mutation, kept.attempt = Mutation{}, Attempt{}
-			decodeMutation(&kept.Mutation, &kept.attempt, f.bytes)
+			decodeMutation(&kept.Mutation, &kept.attempt, f.bytes())
 			feed.Mutations = append(feed.Mutations, &kept.Mutation)
 		case 4:
 			d.resolved, feed.Resolved = Attempt{}, &d.resolved
-			decodeAttempt(feed.Resolved, f.bytes)
+			decodeAttempt(feed.Resolved, f.bytes())
 		default:
 			f.mergeInto(feed)
 		}

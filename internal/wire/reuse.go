@@ -74,33 +74,33 @@ func (s *CommitSlot) AddCapture() *Capture {
 // Decode returns the commit that an encoded BaseCommand consists of, or nil if it is another command. Like MustDecode,
 // it panics at what is damaged or unknown. The commit points into the command, and is valid until the slot's next use.
 func (s *CommitSlot) Decode(command []byte) *Commit {
-	f := fieldReader{rest: command}
-	if !f.next() || f.number != 1 || len(f.rest) > 0 {
+	f := fieldReader{data: command}
+	if !f.next() || f.number != 1 || f.end < len(command) {
 		return nil
 	}
 	c := s.Reset()
-	for f.rest = f.bytes; f.next(); {
+	for f = (fieldReader{data: f.bytes()}); f.next(); {
 		switch f.number {
 		case 1:
 			c.Op = Commit_Op(f.value)
 			f.checkEnum(c, uint64(Commit_PATCH))
 		case 2:
 			c.Attempt = &s.Attempt
-			decodeAttempt(c.Attempt, f.bytes)
+			decodeAttempt(c.Attempt, f.bytes())
 		case 3:
 			c.Resolved = f.value
 		case 4:
 			c.TableVersion = f.value
 		case 5:
-			c.Key = f.bytes
+			c.Key = f.bytes()
 		case 6:
-			c.Record = f.bytes
+			c.Record = f.bytes()
 		case 8:
 			m := s.Mutations.Next()
-			decodeMutation(m, nil, f.bytes)
+			decodeMutation(m, nil, f.bytes())
 			c.Mutations = append(c.Mutations, m)
 		case 9:
-			c.Request = f.bytes
+			c.Request = f.bytes()
 		case 10:
 			c.ReturnRecord = f.value != 0
 		case 13:
@@ -108,11 +108,11 @@ func (s *CommitSlot) Decode(command []byte) *Commit {
 		case 14:
 			c.Fingerprint = f.value
 		case 15:
-			c.Digest = f.bytes
+			c.Digest = f.bytes()
 		case 18:
 			c.HadPatch = f.value != 0
 		case 19:
-			decodeUndo(s.AddUndo(), f.bytes)
+			decodeUndo(s.AddUndo(), f.bytes())
 		case 20:
 			c.Patchable = f.value != 0
 		case 21:
@@ -120,7 +120,7 @@ func (s *CommitSlot) Decode(command []byte) *Commit {
 		case 22:
 			c.UndoBytes = uint32(f.value)
 		case 50:
-			decodeCapture(s.AddCapture(), f.bytes)
+			decodeCapture(s.AddCapture(), f.bytes())
 		case 160:
 			c.PackResult = f.value != 0
 		default:
@@ -131,7 +131,7 @@ func (s *CommitSlot) Decode(command []byte) *Commit {
 }
 
 func decodeAttempt(a *Attempt, data []byte) {
-	f := fieldReader{rest: data}
+	f := fieldReader{data: data}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -146,7 +146,7 @@ func decodeAttempt(a *Attempt, data []byte) {
 
 // decodeMutation puts the attempt, if there is one, into an empty one that the caller may have.
 func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
-	f := fieldReader{rest: data}
+	f := fieldReader{data: data}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -155,20 +155,20 @@ func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 			m.Op = Mutation_Op(f.value)
 			f.checkEnum(m, uint64(Mutation_SPREAD))
 		case 3:
-			m.Key = f.bytes
+			m.Key = f.bytes()
 		case 4:
 			m.SortAt = uint32(f.value)
 		case 5:
 			m.RecordAt = uint32(f.value)
 		case 6:
-			m.Fields = f.bytes
+			m.Fields = f.bytes()
 		case 7:
 			m.Version = api.LSN(f.value)
 		case 8:
 			if m.Attempt = attempt; attempt == nil {
 				m.Attempt = &Attempt{}
 			}
-			decodeAttempt(m.Attempt, f.bytes)
+			decodeAttempt(m.Attempt, f.bytes())
 		case 10:
 			m.Invalidates = f.value != 0
 		case 11:
@@ -180,7 +180,7 @@ func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 		case 60:
 			m.Enters = f.value != 0
 		case 61:
-			m.Amounts = f.bytes
+			m.Amounts = f.bytes()
 		case 62:
 			m.Remains = f.value != 0
 		case 260:
@@ -192,15 +192,15 @@ func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 }
 
 func decodeUndo(u *Undo, data []byte) {
-	f := fieldReader{rest: data}
+	f := fieldReader{data: data}
 	for f.next() {
 		switch f.number {
 		case 1:
 			u.Version = api.LSN(f.value)
 		case 2:
-			u.Record = f.bytes
+			u.Record = f.bytes()
 		case 3:
-			u.Patch = f.bytes
+			u.Patch = f.bytes()
 		default:
 			f.mergeInto(u)
 		}
@@ -208,13 +208,13 @@ func decodeUndo(u *Undo, data []byte) {
 }
 
 func decodeCapture(c *Capture, data []byte) {
-	f := fieldReader{rest: data}
+	f := fieldReader{data: data}
 	for f.next() {
 		switch f.number {
 		case 1:
 			c.TimeUs = int64(f.value)
 		case 3:
-			decodeStoredChange(c.Change, f.bytes)
+			decodeStoredChange(c.Change, f.bytes())
 		default:
 			f.mergeInto(c)
 		}
@@ -222,11 +222,11 @@ func decodeCapture(c *Capture, data []byte) {
 }
 
 func decodeStoredChange(c *StoredChange, data []byte) {
-	f := fieldReader{rest: data}
+	f := fieldReader{data: data}
 	for f.next() {
 		switch f.number {
 		case 4:
-			c.Old = f.bytes
+			c.Old = f.bytes()
 		case 5:
 			c.Patched = f.value != 0
 		default:
@@ -235,23 +235,25 @@ func decodeStoredChange(c *StoredChange, data []byte) {
 	}
 }
 
-// fieldReader goes through the fields of an encoded message.
+// fieldReader goes through the fields of an encoded message. It keeps positions, since to store a slice
+// for each field would be an eighth of a lane's write barriers while the collector marks.
 type fieldReader struct {
-	// from begins with the present field, and rest with the next.
-	from, rest []byte
-	number     uint64
-	// The present field's content is in value if it is a number, and otherwise in bytes.
+	data []byte
+	// The present field lies from start to end, and its bytes, if it has any, from content on.
+	start, content, end int
+	number              uint64
+	// value is the present field's, if that is a number.
 	value uint64
-	bytes []byte
 }
 
 // next reports whether there is another field.
 func (f *fieldReader) next() bool {
-	data := f.rest
-	if len(data) == 0 {
+	data := f.data
+	if f.end == len(data) {
 		return false
 	}
-	tag, at := varintAt(data, 0)
+	tag, at := varintAt(data, f.end)
+	var size int
 	switch protowire.Type(tag & 7) {
 	case protowire.VarintType:
 		f.value, at = varintAt(data, at)
@@ -260,14 +262,17 @@ func (f *fieldReader) next() bool {
 	case protowire.Fixed32Type:
 		f.value, at = uint64(binary.LittleEndian.Uint32(data[at:])), at+4
 	case protowire.BytesType:
-		size, start := varintAt(data, at)
-		f.bytes, at = data[start:len(data):len(data)][:size:size], start+int(size)
+		var stated uint64
+		stated, at = varintAt(data, at)
+		size = len(data[at:len(data):len(data)][:stated])
 	default:
 		panic("a stored message has a field of no known type")
 	}
-	f.number, f.from, f.rest = tag>>3, data, data[at:]
+	f.number, f.start, f.content, f.end = tag>>3, f.end, at, at+size
 	return true
 }
+
+func (f *fieldReader) bytes() []byte { return f.data[f.content:f.end:f.end] }
 
 // varintAt returns a varint, and the position after it.
 func varintAt(data []byte, at int) (value uint64, end int) {
@@ -281,7 +286,7 @@ func varintAt(data []byte, at int) (value uint64, end int) {
 }
 
 // mergeInto leaves the present field to the generated code.
-func (f *fieldReader) mergeInto(m Decodable) { MustDecode(m, f.from[:len(f.from)-len(f.rest)]) }
+func (f *fieldReader) mergeInto(m Decodable) { MustDecode(m, f.data[f.start:f.end]) }
 
 // checkEnum has the generated code judge a value beyond the last usual one.
 func (f *fieldReader) checkEnum(m Decodable, last uint64) {

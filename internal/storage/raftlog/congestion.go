@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"sync/atomic"
 	"time"
 )
@@ -29,6 +30,7 @@ var epoch = time.Now()
 // note lets a sync that was held up stand for twice its own length, which is long enough for the next to end.
 func (c *congestion) note(began, ended time.Duration, bytes int) {
 	took := ended - began
+	hSync.Add(took, int64(took/time.Microsecond))
 	if c.quick == 0 {
 		c.quick = took
 	}
@@ -42,3 +44,5 @@ func (c *congestion) at(now time.Duration) bool { return now < time.Duration(c.u
 
 // HeldUp reports whether the latest syncs have been much slower than is usual on this disk.
 func (s *Store) HeldUp() bool { return s.congestion.at(time.Since(epoch)) }
+
+var hSync = trial.NewHist("sync")

@@ -4,6 +4,7 @@
 package memory
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -117,7 +118,7 @@ func (c cycle) next(now time.Time, allocated, live int64) cycle {
 	if c.dearPages {
 		step = min(step, maxDearStep)
 	}
-	busy := int64(min(wanted, float64(min(c.growth+step, c.memory/3))))
+	busy := int64(min(wanted, float64(min(c.growth+step, c.memory/kRoom.Load()))))
 	growth := max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))
 	return cycle{memory: c.memory, began: now, allocated: allocated, growth: growth}
 }
@@ -161,3 +162,5 @@ func metricsOf(names ...string) []int64 {
 	}
 	return values
 }
+
+var kRoom = trial.New("room", 3)

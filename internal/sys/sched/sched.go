@@ -13,6 +13,7 @@
 package sched
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -135,7 +136,7 @@ func (l *Lane) Turn() bool {
 	l.yieldAt = began + time.Duration(l.loop.slice.Load())
 	worked = l.runPosted(began) || worked
 	now := began
-	if l.loop.Sockets != nil && !l.Vital && l.Now()-began > lookAgainAfter {
+	if kAgain.On() && l.loop.Sockets != nil && !l.Vital && l.Now()-began > lookAgainAfter {
 		l.loop.Sockets.Poll()
 		worked = l.runUrgent() || worked
 		now = l.Now()
@@ -196,3 +197,5 @@ func (l *Lane) runUrgent() bool {
 	l.urgentTime += l.Now() - began
 	return true
 }
+
+var kAgain = trial.New("again", 1)

@@ -3,6 +3,7 @@ package pebblekv
 import (
 	"bufio"
 	"errors"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"strings"
 	"time"
 
@@ -40,7 +41,7 @@ const (
 )
 
 func (e *Engine) givesWayToLog() bool {
-	return e.cfg.LogHeldUp != nil && e.cfg.LogHeldUp() && e.serving.Load() && !e.hurries() &&
+	return kWay.On() && e.cfg.LogHeldUp != nil && e.cfg.LogHeldUp() && e.serving.Load() && !e.hurries() &&
 		e.buffers.flushes() < givingFlushes && e.condition.sublevels.Load() < givingSublevels
 }
 
@@ -95,6 +96,7 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 		f.restedAt = time.Now()
 	}
 	if len(p) > f.buffer.Available() && f.engine.givesWayToLog() {
+		hWay.Add(time.Duration(f.engine.condition.sublevels.Load())*time.Millisecond, 1)
 		time.Sleep(logPause)
 	}
 	return f.buffer.Write(p)
@@ -110,3 +112,5 @@ func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
 	}
 	return f.File.SyncTo(length)
 }
+
+var kWay, hWay = trial.New("way", 1), trial.NewHist("way")

@@ -2,7 +2,7 @@
 """THROWAWAY. long.py run NAME BIN RATE SECS 'FLAGS' | read NAME [deep] | next. Samples a long run, second by second."""
 import collections, json, os, pickle, re, subprocess as sp, sys, time
 C = collections.Counter
-D = os.environ.get("D", "/tmp/trial"); os.makedirs(D, exist_ok=True); HZ = 99
+D = os.environ.get("D", "/tmp/trial"); os.makedirs(D, exist_ok=True); os.environ["D"] = D; HZ = 99
 SAID = []
 def say(s): SAID.append(s + "\n")
 import atexit; atexit.register(lambda: open(D + "/report", "a").write("".join(SAID)))
@@ -53,6 +53,47 @@ def run(name, binary, rate, secs, flags):
         except OSError: pass
     if perf: perf.send_signal(2); perf.wait()
     pickle.dump((pids, str(b.pid), rows, f"{binary} {rate} {secs}s {flags} {os.environ.get('LLK', '')}"), open(f"{D}/{name}.pk", "wb"))
+def stages(o, pids, title):
+    import hashlib, math, statistics as st
+    H = collections.defaultdict(lambda: collections.defaultdict(C)); t0 = o["start"]; S = dict(enumerate(o["series"], t0))
+    for p in pids:
+        if os.path.exists(f"{D}/hist.{p}"):
+            for l in open(f"{D}/hist.{p}"):
+                t, k, *bs = l.split()
+                for b in bs: H[int(t)][k][int(b.split(":")[0])] += int(b.split(":")[1])
+    def q(ts, k, ps):
+        h = sum((H[t][k] for t in ts), C()); n = sum(h.values()); out = []
+        for p in ps:
+            c = 0
+            for b in sorted(h):
+                if (c := c + h[b]) >= p * n: out.append(2 ** (b // 4) * (1 + (b % 4 + .5) / 4) / 1000); break
+        return "/".join(f"{v:.2g}".lstrip("0") for v in out)
+    W = lambda t: max(S[t]["waits"][k]["p99_ms"] for k in ("close", "signup"))
+    def line(label, ts, full):
+        if not ts: return
+        m = lambda f: st.median(map(f, ts)); w = lambda k, p: m(lambda t: S[t]["waits"][k][p + "_ms"])
+        say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(H[t0 + 1]) if full else ()) if k != "gc"))
+    gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc]
+    line("calm", calm, 1); line("gc", gc, 1); line("bad", [t for t in calm if W(t) > 3 * st.median(map(W, calm))], 1)
+    period = int(os.environ.get("PERIOD", 1)); knobs = [(k.split("=")[0], k.split("=")[1].split("/")) for k in title.split(" ")[-1].split(",") if "/" in k and "=" in k]
+    arm = lambda name, vs, t: hashlib.md5(f"{name}{t // period}".encode()).digest()[0] % len(vs)
+    cols = [(n, vs, j) for n, vs in knobs if n[:2] != "gc" for j in range(1, len(vs))]
+    for n, vs in knobs:
+        for j, v in enumerate(vs):
+            if n[:2] == "gc": line(f"{n}={v}", [t for t in gc if arm(n, vs, t) == j], 1)
+    if not cols: return
+    def fit(y):  # a robust regression on differences of neighbouring seconds
+        X = [([(arm(n, vs, t + d) == j) - (arm(n, vs, t) == j) for n, vs, j in cols], math.log(min(y(t + d), 1e4) / min(y(t), 1e4))) for t in calm for d in (1, 2, 3) if t + d in calm and min(y(t), y(t + d)) > 0]
+        b = [0.] * len(cols); r = [v for _, v in X]
+        for _ in range(25):
+            s = 1.5 * st.median(map(abs, r)) + 1e-9
+            for i in range(len(cols)):
+                ws = [min(1, s / (abs(e) + 1e-9)) for e in r]; step = sum(w * x[i] * e for w, (x, _), e in zip(ws, X, r)) / (sum(w * x[i] ** 2 for w, (x, _) in zip(ws, X)) + 1e-9)
+                b[i] += step; r = [e - step * x[i] for (x, _), e in zip(X, r)]
+        return b, s * 1.5 / math.sqrt(len(calm))
+    F = {k: fit(f) for k, f in dict(cpu=lambda t: S[t]["server_cpu_s"], L50=lambda t: S[t]["waits"]["login"]["p50_ms"], L99=lambda t: S[t]["waits"]["list"]["p99_ms"], W50=lambda t: S[t]["waits"]["close"]["p50_ms"], W99=W).items()}
+    say(" err " + " ".join(f"{k}~{e * 100:.1f}" for k, (_, e) in F.items()))
+    for i, (n, vs, j) in enumerate(cols): say(f" {n}={vs[j]} " + " ".join(f"{(math.exp(b[i]) - 1) * 100:+.0f}" for b, _ in F.values()))
 def read(name, deep):
     pids, gen, rows, title = pickle.load(open(f"{D}/{name}.pk", "rb")); say(f"# {name} {title}")
     try: o = json.load(open(f"{D}/{name}.json"))
@@ -76,6 +117,8 @@ def read(name, deep):
         say(" " + " ".join(f"{c} {v:.1f}({kern[c]:.0f})" for c, v in cats.most_common()))
         if deep:
             say(" F " + " ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(50))); say(" T " + tree(folded, .45)); say(" G " + tree(gfold, .7))
+    stages(o, pids, title)
+    if os.environ.get("SERIES") == "0": return
     text = []
     for i, s in enumerate(o["series"]):
         t, ws = t0 + i, s["waits"]; W = ws["signup"]["p99_ms"]; x = f"{ws['list']['p99_ms']:.0f}/{min(W, 999):.0f}"

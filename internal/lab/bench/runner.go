@@ -188,7 +188,8 @@ func (r *Runner) even(scenario, name string, rate float64, length time.Duration)
 func (r *Runner) nextStart(length time.Duration) (time.Time, error) {
 	now := time.Now()
 	if r.StartAt == 0 {
-		return now.Add(r.Warmup), nil
+		start := now.Add(r.Warmup)
+		return start.Add(start.Truncate(time.Second).Add(time.Second).Sub(start)), nil
 	}
 	start := now.Add(time.Unix(r.StartAt, 0).Sub(now)) // on the monotonic clock
 	if late := now.Sub(start.Add(-r.Warmup)); late > 0 {

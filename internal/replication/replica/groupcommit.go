@@ -88,7 +88,7 @@ func (s *Set) paceGroup() {
 		s.releaseGroup()
 	case !s.timerSet:
 		s.timerSet = true
-		interval := s.commitInterval()
+		interval := kGrp.Micros()
 		past := time.Duration(uint64(s.Lane.Wall().UnixNano()) % uint64(interval))
 		s.Lane.After(interval-past, s.releaseOnTime)
 	}
@@ -120,6 +120,7 @@ func (s *Set) releaseGroup() {
 
 // entryApplied is told of each entry that the leader has proposed itself.
 func (t *term) entryApplied() {
+	hCommit.Add(t.Now()-t.sentAt[(t.sent-t.entriesInFlight)%16], 1)
 	t.entriesInFlight--
 	if t.lastGroup == 0 {
 		return
@@ -138,7 +139,7 @@ func (t *term) entryApplied() {
 
 func (t *term) Hurry() {
 	s := t.r.set
-	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < maxHurries*hurryTicks*shard.TickInterval {
+	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < time.Duration(kHurry.Load())*hurryTicks*shard.TickInterval {
 		t.inGroup, t.hurried = false, true
 		t.r.touch()
 	}

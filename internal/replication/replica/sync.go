@@ -13,9 +13,9 @@ const maxSpareWaiters = 16
 
 // syncWaiters is what waits for one of a lane's submissions to the log. The lane uses it again once it has resumed.
 type syncWaiters struct {
-	entries     []fastEntry
-	calls       []func()
-	submittedAt time.Duration
+	entries                []fastEntry
+	calls                  []func()
+	submittedAt, durableAt time.Duration
 	// done runs on the log's syncer, and sets durable.
 	done    func()
 	durable atomic.Bool
@@ -30,6 +30,7 @@ func (s *Set) newSyncWaiters() *syncWaiters {
 	w := &syncWaiters{}
 	resume := s.resumeSynced
 	w.done = func() {
+		w.durableAt = s.Lane.Now()
 		w.durable.Store(true)
 		s.Lane.Post(resume)
 	}
@@ -63,6 +64,8 @@ func (s *Set) resumeSynced() {
 // call has run, so it never hears of an entry from an earlier stay there.
 func (s *Set) resume(w *syncWaiters) {
 	s.Lane.Causes().Wait(cause.Replication, cause.LogSync, s.Lane.Now()-w.submittedAt)
+	hLogged.Add(w.durableAt-w.submittedAt, int64(len(w.entries)))
+	hResume.Add(s.Lane.Now()-w.durableAt, int64(len(w.entries)))
 	for _, e := range w.entries {
 		e.synced()
 		s.Lane.Yield()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"io"
 	"maps"
 	"slices"
@@ -224,9 +225,12 @@ func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
 		s.linger()
+		began := time.Now()
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
+		took := time.Since(began)
+		hSync.Add(took, int64(took/time.Microsecond))
 		s.signalAhead()
 	}
 	return nil
@@ -242,7 +246,7 @@ func (s *Store) linger() {
 	s.mu.Lock()
 	lingers := s.mu.next.lingers
 	s.mu.Unlock()
-	if lingers {
+	if lingers && kLinger.On() {
 		sched.Nap(lingerFor)
 	}
 }
@@ -384,3 +388,5 @@ func (s *Store) read(e slot) (record, error) {
 	r, _ := decodeRecord(b)
 	return r, nil
 }
+
+var hSync, kLinger = trial.NewHist("sync"), trial.New("linger", 1)

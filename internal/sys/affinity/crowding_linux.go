@@ -95,7 +95,7 @@ func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop fun
 // raisePriority puts a thread ahead of compactions and the collector, if the process is allowed to, until lower is
 // first called. Where CPUs are short, those can wait and requests cannot.
 func raisePriority(thread int) (lower func()) {
-	const steps = 5
+	const steps = 15
 	attr, err := unix.SchedGetAttr(thread, 0)
 	if err != nil || unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)-steps) != nil {
 		return func() {}

@@ -2,6 +2,8 @@ package sched
 
 import (
 	"context"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
+	"golang.org/x/sys/unix"
 	"math"
 	"slices"
 	"sync"
@@ -130,6 +132,7 @@ func (p *Loop) drive(ctx context.Context) {
 	defer d.alarm.Stop()
 	defer d.roam()
 	var pace pace
+	var nice int64
 	for ctx.Err() == nil {
 		start := p.clock.Now()
 		p.Sockets.Poll()
@@ -145,9 +148,17 @@ func (p *Loop) drive(ctx context.Context) {
 		p.slice.Store(int64(cycle + napSlack))
 		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
+		hTurn.Add(now-start, int64((now-start)/time.Microsecond))
+		hCycle.Add(cycle, 1)
+		if d.release != nil && (kNice.Load() != nice || d.fresh) {
+			nice, d.fresh = kNice.Load(), false
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -int(nice))
+		}
 		if busy {
 			if left := start + cycle - now; left > 0 {
 				Nap(left)
+				over := p.clock.Now() - now - left
+				hOver.Add(over, int64(max(over, 0)/time.Microsecond))
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
 			p.sleep(&d, now, timeout)
@@ -163,7 +174,8 @@ func (p *Loop) takePlace(d *driver, load float64, now time.Duration) {
 		}
 	}
 	if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || load > lightLoad) {
-		d.release = p.Confine()
+		release := p.Confine()
+		d.release, d.fresh = func() { _ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 0); release() }, true
 	}
 }
 
@@ -218,3 +230,5 @@ func (l *Lane) tryTurn() bool {
 	l.inTurn.Store(false)
 	return true
 }
+
+var hTurn, hCycle, hOver, kNice, kPace = trial.NewHist("turn"), trial.NewHist("cycle"), trial.NewHist("over"), trial.New("nice", 0), trial.New("pace", 0)

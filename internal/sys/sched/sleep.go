@@ -32,6 +32,7 @@ type driver struct {
 	usualSleep time.Duration
 	// release is nil unless the goroutine is confined.
 	release func()
+	fresh   bool
 	// reportedAt is when MustMove was last asked.
 	reportedAt time.Duration
 }

@@ -55,7 +55,7 @@ def run(name, binary, rate, secs, flags):
     pickle.dump((pids, str(b.pid), rows, f"{binary} {rate} {secs}s {flags} {os.environ.get('LLK', '')}"), open(f"{D}/{name}.pk", "wb"))
 def stages(o, pids, title):
     import hashlib, math, statistics as st
-    H = collections.defaultdict(lambda: collections.defaultdict(C)); t0 = o["start"]; S = dict(enumerate(o["series"], t0))
+    H = collections.defaultdict(lambda: collections.defaultdict(C)); t0 = o["start"]; S = {t: s for t, s in enumerate(o["series"], t0) if {"login", "list", "close", "signup"} <= set(s["waits"])}
     for p in pids:
         if os.path.exists(f"{D}/hist.{p}"):
             for l in open(f"{D}/hist.{p}"):
@@ -68,19 +68,19 @@ def stages(o, pids, title):
             for b in sorted(h):
                 if (c := c + h[b]) >= p * n: out.append(2 ** (b // 4) * (1 + (b % 4 + .5) / 4) / 1000); break
         return "/".join(f"{v:.2g}".lstrip("0") for v in out)
-    W = lambda t: max(S[t]["waits"][k]["p99_ms"] for k in ("close", "signup"))
+    H["x"]; W = lambda t: max(S[t]["waits"][k]["p99_ms"] for k in ("close", "signup"))
     def line(label, ts, full):
         if not ts: return
         m = lambda f: st.median(map(f, ts)); w = lambda k, p: m(lambda t: S[t]["waits"][k][p + "_ms"])
-        say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(H[t0 + 1]) if full else ()) if k != "gc"))
+        say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(set().union(*(H[t] for t in ts))) if full else ()) if k != "gc"))
     gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc]
     line("calm", calm, 1); line("gc", gc, 1); line("bad", [t for t in calm if W(t) > 3 * st.median(map(W, calm))], 1)
     period = int(os.environ.get("PERIOD", 1)); knobs = [(k.split("=")[0], k.split("=")[1].split("/")) for k in title.split(" ")[-1].split(",") if "/" in k and "=" in k]
-    arm = lambda name, vs, t: hashlib.md5(f"{name}{t // period}".encode()).digest()[0] % len(vs)
+    arm = lambda name, vs, t: t // 4 % len(vs) if name == 'gcv' else hashlib.md5(f"{name}{t // period}".encode()).digest()[0] % len(vs)
     cols = [(n, vs, j) for n, vs in knobs if n[:2] != "gc" for j in range(1, len(vs))]
     for n, vs in knobs:
         for j, v in enumerate(vs):
-            if n[:2] == "gc": line(f"{n}={v}", [t for t in gc if arm(n, vs, t) == j], 1)
+            if n[:2] == "gc": line(f"{n}={v}", ts := [t for t in gc if arm(n, vs, t) == j and t % 4 == 0], 1); say("   " + " ".join(f"{S[t]['waits']['list']['p99_ms']:.0f}/{W(t):.0f}" for t in ts))
     if not cols: return
     def fit(y):  # a robust regression on differences of neighbouring seconds
         X = [([(arm(n, vs, t + d) == j) - (arm(n, vs, t) == j) for n, vs, j in cols], math.log(min(y(t + d), 1e4) / min(y(t), 1e4))) for t in calm for d in (1, 2, 3) if t + d in calm and min(y(t), y(t + d)) > 0]
@@ -121,7 +121,7 @@ def read(name, deep):
     if os.environ.get("SERIES") == "0": return
     text = []
     for i, s in enumerate(o["series"]):
-        t, ws = t0 + i, s["waits"]; W = ws["signup"]["p99_ms"]; x = f"{ws['list']['p99_ms']:.0f}/{min(W, 999):.0f}"
+        t, ws = t0 + i, s["waits"]; W = ws.get("signup", {}).get("p99_ms", 0); x = f"{ws.get('list', {}).get('p99_ms', 0):.0f}/{min(W, 999):.0f}"
         if (W > float(os.environ.get("SPIKE", 25)) and len(" ".join(text)) < 3500 or i % 20 == 10) and t in rows and t + 1 in rows:
             a, z, p = rows[t], rows[t + 1], per[t]; d = lambda k: z[k] - a[k]
             x += "[" + "".join(f"{l}{p[c]}" for l, c in (("m", "mark"), ("s", "sweep"), ("c", "compact"), ("f", "flushE"), ("t", "touch"), ("G", "gmark")) if p[c] > 3)

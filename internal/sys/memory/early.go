@@ -2,7 +2,11 @@ package memory
 
 import (
 	"context"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
+	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/beat"
@@ -63,6 +67,40 @@ func (h heap) dueAt(at time.Time, rate float64) bool {
 
 // CollectEarly begins collections before the runtime would, until the context ends.
 func CollectEarly(ctx context.Context) {
+	if os.Getenv("LLK") != "" && trial.GC.Load() >= 0 && os.Args[1] == "node" {
+		go func() {
+			procs := runtime.GOMAXPROCS(0)
+			for {
+				time.Sleep(time.Until(time.Now().Truncate(4 * time.Second).Add(4*time.Second + 100*time.Millisecond)))
+				v := trial.GC.Load()
+				if v >= 3 {
+					runtime.GOMAXPROCS(procs + 4)
+				}
+				began, cycles := time.Now(), metric("/gc/cycles/total:gc-cycles")
+				var done atomic.Bool
+				for range runtime.GOMAXPROCS(0) / 2 {
+					if v >= 2 {
+						go func() {
+							for !done.Load() {
+								sched.Nap(100 * time.Microsecond)
+								runtime.Gosched()
+							}
+						}()
+					}
+				}
+				go func() {
+					for metric("/gc/cycles/total:gc-cycles") == cycles {
+						time.Sleep(5 * time.Millisecond)
+					}
+					done.Store(true)
+					hMark.Add(time.Since(began), 1)
+				}()
+				runtime.GC()
+				time.Sleep(300 * time.Millisecond)
+				runtime.GOMAXPROCS(procs)
+			}
+		}()
+	}
 	rate, lookedAt := 0.0, time.Now()
 	for before := lookAtHeap(); ; {
 		select {
@@ -84,3 +122,5 @@ func CollectEarly(ctx context.Context) {
 		before = now
 	}
 }
+
+var hMark = trial.NewHist("mark")

@@ -150,8 +150,12 @@ func (p *Loop) drive(ctx context.Context) {
 		p.takePlace(&d, pace.load, now)
 		hTurn.Add(now-start, int64((now-start)/time.Microsecond))
 		hCycle.Add(cycle, 1)
-		if d.release != nil && (kNice.Load() != nice || d.fresh) {
-			nice, d.fresh = kNice.Load(), false
+		want := kNice.Load()
+		if v := trial.GC.Load(); v >= 1 && v <= 3 {
+			want = 10
+		}
+		if d.release != nil && (want != nice || d.fresh) {
+			nice, d.fresh = want, false
 			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -int(nice))
 		}
 		if busy {

@@ -66,6 +66,9 @@ func init() {
 			knobs.Range(func(name, v any) bool {
 				k := v.(*Knob)
 				k.Store(k.values[int(md5.Sum([]byte(name.(string) + strconv.FormatInt(at.Unix()/max(period, 1), 10)))[0])%len(k.values)])
+				if name == "gcv" {
+					k.Store(k.values[int(at.Unix()/4)%len(k.values)])
+				}
 				return true
 			})
 			var b []byte
@@ -88,3 +91,5 @@ func init() {
 		}
 	}()
 }
+
+var GC = New("gcv", -1)

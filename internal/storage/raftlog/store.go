@@ -324,7 +324,7 @@ func (s *Store) write(f *frame) (err error) {
 // a record that outlasted a power cut alone would show a file that is cut short, so that has to wait.
 func (s *Store) commit(reached extent, frame []byte, grown bool) error {
 	file := s.syncer.active.file
-	if grown || !s.end.canCopy(frame) {
+	if grown || len(frame) > int(kCopy.Load()) || !s.end.canCopy(frame) {
 		if err := file.SyncData(); err != nil {
 			return err
 		}
@@ -390,3 +390,5 @@ func (s *Store) read(e slot) (record, error) {
 }
 
 var hSync, kLinger = trial.NewHist("sync"), trial.New("linger", 1)
+
+var kCopy = trial.New("copy", 1<<20)

@@ -13,6 +13,7 @@
 package sched
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -137,6 +138,17 @@ func (l *Lane) Turn() bool {
 		l.Yield()
 	}
 	l.posted.done(events)
+	if kAgain.On() && len(events) > 0 && l.loop.Sockets != nil && !l.Vital && l.Now()-now > 80*time.Microsecond {
+		l.loop.Sockets.Poll()
+		l.runUrgent()
+		more, _ := l.posted.take()
+		for _, f := range more {
+			f()
+			l.Yield()
+		}
+		l.posted.done(more)
+		now = l.Now()
+	}
 
 	worked = worked || len(events) > 0
 	for last := l.timerN; len(l.timers) > 0 && l.timers[0].at <= now && l.timers[0].order <= last; worked = true {
@@ -181,3 +193,5 @@ func (l *Lane) runUrgent() bool {
 	l.urgentTime += l.Now() - began
 	return true
 }
+
+var kAgain = trial.New("again", 0)

@@ -2,7 +2,7 @@
 """THROWAWAY. long.py run NAME BIN RATE SECS 'FLAGS' | read NAME [deep] | next. Samples a long run, second by second."""
 import collections, json, os, pickle, re, subprocess as sp, sys, time
 C = collections.Counter
-D = os.environ.get("D", "/tmp/trial"); os.makedirs(D, exist_ok=True); os.environ["D"] = D; HZ = 99
+D = os.environ.get("D", "/tmp/trial"); os.makedirs(D, exist_ok=True); os.environ["D"] = D; HZ = int(os.environ.get("HZ", 99))
 SAID = []
 def say(s): SAID.append(s + "\n")
 import atexit; atexit.register(lambda: open(D + "/report", "a").write("".join(SAID)))
@@ -29,7 +29,7 @@ def counts(pids):
     m = C(); tcp = [l.split() for l in open("/proc/net/snmp") if l.startswith("Tcp:")]; m["seg"] = int(tcp[1][tcp[0].index("OutSegs")])
     m["steal"] = int(open("/proc/stat").readline().split()[8])
     d = max((l.split() for l in open("/proc/diskstats")), key=lambda f: int(f[9]))
-    m["disk"], m["wr"], m["wrms"], m["fl"], m["flms"] = int(d[9]) / 2048, int(d[7]), int(d[10]), int(d[18]), int(d[19])
+    m["dc"], m["dcms"] = int(d[16]) / 2048, int(d[17]); m["disk"], m["wr"], m["wrms"], m["fl"], m["flms"] = int(d[9]) / 2048, int(d[7]), int(d[10]), int(d[18]), int(d[19])
     for p in pids:
         m["rss"] += int(open(f"/proc/{p}/statm").read().split()[1]) / 256
         if os.path.exists(f"/dev/shm/counts.{p}"):
@@ -45,7 +45,7 @@ def run(name, binary, rate, secs, flags):
     b = sp.Popen(f"exec {binary} bench steady --audit=false --rate {rate} --duration {secs}s --json {D}/{name}.json {flags}", shell=True, stdout=out, stderr=out)
     while b.poll() is None and "loaded" not in open(f"{D}/{name}.out").read(): time.sleep(.2)
     pids = [p for p in sh(f"pgrep -P {b.pid}").split() if "node" in open(f"/proc/{p}/cmdline").read().split("\0")]
-    perf = os.environ.get("PERF") and sp.Popen(f"exec perf record -q -k CLOCK_REALTIME -F {HZ} -g -o /dev/shm/{name}.perf -C {','.join(map(str, os.sched_getaffinity(0)))}", shell=True)
+    perf = os.environ.get("PERF") and sp.Popen(f"""exec perf record -q -k CLOCK_REALTIME -F {HZ} -g -o /dev/shm/{name}.perf -C {','.join(map(str, sorted(set().union(*(os.sched_getaffinity(int(t)) for p in pids for t in os.listdir(f'/proc/{p}/task'))))))} """, shell=True)
     rows = {}
     while b.poll() is None:
         time.sleep(1.01 - time.time() % 1)
@@ -103,18 +103,25 @@ def read(name, deep):
     if t0 in rows and t0 + n - 1 in rows:
         a, z = rows[t0], rows[t0 + n - 1]; say(f" pk{(z['seg'] - a['seg']) / ops:.2f} steal{(z['steal'] - a['steal']) / n / 32:.2f}% disk{(z['disk'] - a['disk']) / n:.0f} " + " ".join(f"{k[2:]} {(z[k] - a[k]) / ops * 1000:.3g}" for k in sorted(z) if k[:2] == "c:"))
     per, cats, kern, flat, folded, gfold, seen = collections.defaultdict(C), C(), C(), C(), C(), C(), {}; w = 1e6 / HZ / ops
+    bins = collections.defaultdict(list)
     if os.path.exists(f"/dev/shm/{name}.perf"):
         for s in sh(f"perf script --no-inline -i /dev/shm/{name}.perf -F pid,time,ip,sym 2>/dev/null").split("\n\n"):
             head, _, body = s.strip().partition("\n")
             if not body: continue
-            pid, t = head.split()[:2]; t = int(float(t[:-1]))
+            pid, t = head.split()[:2]; tf = float(t[:-1]); t = int(tf)
             if pid == "0" or not t0 <= t < t0 + n: continue
             fr = [l.split(None, 1) for l in body.splitlines()]; names = tuple(f[-1] for f in reversed(fr))
             if pid == gen: gfold[names] += w; per[t]["gmark"] += "runtime.gcDrain" in names or "runtime.gcDrainN" in names; continue
             if pid not in pids: cats["other"] += w; continue
             if names not in seen: text = " ".join(names); seen[names] = next((c for c, p in CATS if p.search(text) and not (c == "flushE" and "sched.(*L" in text)), "rest")
-            c = seen[names]; cats[c] += w; per[t][c] += 1; kern[c] += w * (len(fr[0][0]) == 16); flat[names[-1]] += w; folded[names] += w
+            c = seen[names]; bins[pid, int(tf * 50)].append((c, names)); cats[c] += w; per[t][c] += 1; kern[c] += w * (len(fr[0][0]) == 16); flat[names[-1]] += w; folded[names] += w
         say(" " + " ".join(f"{c} {v:.1f}({kern[c]:.0f})" for c, v in cats.most_common()))
+        marking = [b for b in bins.values() if sum(any("gcBgMarkWorker" in f for f in ns) for _, ns in b) >= HZ / 99]; G = C(); leaf = C()
+        for b in marking:
+            for c, ns in b:
+                text = " ".join(ns); k = "marker" if "gcBgMarkW" in text else c if "Loop).drive" not in text and "sched.(*Lane" not in text else "L." + next((p for p in ("wbBuf", "gcAssist", "sweep", "page_fault", "mallocgc", "futex", "Barrier") if p in text), "own")
+                G[k] += 50 / HZ / len(marking); leaf[k[:4] + ":" + short(ns[-1])[-16:]] += 50 / HZ / len(marking)
+        say(f" marking {len(marking) * 20}ms, CPUs: " + " ".join(f"{k} {v:.2f}" for k, v in G.most_common(13)) + " | " + " ".join(f"{k} {v:.2f}" for k, v in leaf.most_common(12)) + f" | usual loops {sum(v for ns, v in folded.items() if any('Loop).drive' in f for f in ns)) * o['rate'] / 1e6 / len(pids):.2f}")
         if deep:
             say(" F " + " ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(50))); say(" T " + tree(folded, .45)); say(" G " + tree(gfold, .7))
     stages(o, pids, title)
@@ -125,7 +132,7 @@ def read(name, deep):
         if (W > float(os.environ.get("SPIKE", 25)) and len(" ".join(text)) < 3500 or i % 20 == 10) and t in rows and t + 1 in rows:
             a, z, p = rows[t], rows[t + 1], per[t]; d = lambda k: z[k] - a[k]
             x += "[" + "".join(f"{l}{p[c]}" for l, c in (("m", "mark"), ("s", "sweep"), ("c", "compact"), ("f", "flushE"), ("t", "touch"), ("G", "gmark")) if p[c] > 3)
-            x += f" b{max([d(k) for k in z if k[0] == 'r' and k[1].isdigit() and a[k]] + [0]) / 1e7:.0f}q{max([d(k) for k in z if k[0] == 'q' and a[k]] + [0]) / 1e7:.0f}d{d('disk'):.0f}w{d('wrms') / max(d('wr'), 1):.1f}y{d('flms') / max(d('fl'), 1):.1f}l{ws['late']['p99_ms']:.0f}" + (f"x{d('steal')}" if d("steal") > 9 else "") + "".join(f" {k[3:]}{d(k)}" for k in z if k[:3] == "c:~" and d(k)) + "]"
+            x += f" b{max([d(k) for k in z if k[0] == 'r' and k[1].isdigit() and a[k]] + [0]) / 1e7:.0f}q{max([d(k) for k in z if k[0] == 'q' and a[k]] + [0]) / 1e7:.0f}d{d('disk'):.0f}w{d('wrms') / max(d('wr'), 1):.1f}y{d('flms') / max(d('fl'), 1):.1f}l{ws['late']['p99_ms']:.0f}" + (f"D{d('dc'):.0f}/{d('dcms')}" if d("dc") > 5 else "") + (f"x{d('steal')}" if d("steal") > 9 else "") + "".join(f" {k[3:]}{d(k)}" for k in z if k[:3] == "c:~" and d(k)) + "]"
         text.append(x)
     say(" ".join(text))
 if sys.argv[1] == "run": run(*sys.argv[2:])

@@ -135,6 +135,10 @@ func (p *Loop) drive(ctx context.Context) {
 	var nice int64
 	for ctx.Err() == nil {
 		start := p.clock.Now()
+		var c0, c1 unix.Timespec
+		if kCPU.On() {
+			_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &c0)
+		}
 		p.Sockets.Poll()
 		worked, relieved := p.turnLanes(start)
 		if relieved {
@@ -150,6 +154,10 @@ func (p *Loop) drive(ctx context.Context) {
 		p.takePlace(&d, pace.load, now)
 		hTurn.Add(now-start, int64((now-start)/time.Microsecond))
 		hCycle.Add(cycle, 1)
+		if kCPU.On() && d.release != nil && now-start > 5*time.Millisecond {
+			_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &c1)
+			hLong.Add((now-start-time.Duration(c1.Nano()-c0.Nano()))*1000000/(now-start), int64((now-start)/time.Microsecond))
+		}
 		want := kNice.Load()
 		if v := trial.GC.Load(); v >= 1 && v <= 3 {
 			want = 10
@@ -236,3 +244,5 @@ func (l *Lane) tryTurn() bool {
 }
 
 var hTurn, hCycle, hOver, kNice, kPace = trial.NewHist("turn"), trial.NewHist("cycle"), trial.NewHist("over"), trial.New("nice", 0), trial.New("pace", 0)
+
+var kCPU, hLong = trial.New("cpu", 0), trial.NewHist("offshare")

@@ -3,6 +3,8 @@ package pebblekv
 import (
 	"bufio"
 	"errors"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
+	"os"
 	"strings"
 	"time"
 
@@ -49,6 +51,9 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 // Remove rests after a table whose deletion was slow. A file system may discard the blocks at once, and the disk may do
 // nothing else meanwhile. The tables that one compaction replaces would then hold up every sync for a tenth of a second.
 func (fs pacedFS) Remove(name string) error {
+	if kDel.Load() < 0 && fs.engine.serving.Load() && strings.HasSuffix(name, ".sst") {
+		_ = os.Link(name, name+"."+time.Now().String()[17:30]+".kept")
+	}
 	began := time.Now()
 	err := fs.FS.Remove(name)
 	if rest := fs.engine.restAfterDeleting(time.Since(began)); rest > 0 && strings.HasSuffix(name, ".sst") {
@@ -62,6 +67,10 @@ func (e *Engine) restAfterDeleting(took time.Duration) time.Duration {
 	const slow, longestRest = 500 * time.Microsecond, 20 * time.Millisecond
 	if took < slow || !e.serving.Load() || e.cfg.Disk.Full() {
 		return 0
+	}
+	hDel.Add(took, 1)
+	if kDel.Load() > 4 {
+		return min(time.Duration(kDel.Load())*took, 300*time.Millisecond)
 	}
 	return min(4*took, longestRest)
 }
@@ -95,3 +104,5 @@ func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
 	}
 	return f.File.SyncTo(length)
 }
+
+var kDel, hDel = trial.New("del", 4), trial.NewHist("del")

@@ -72,7 +72,7 @@ def stages(o, pids, title):
     def line(label, ts, full):
         if not ts: return
         m = lambda f: st.median(map(f, ts)); w = lambda k, p: m(lambda t: S[t]["waits"][k][p + "_ms"])
-        say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(set().union(*(H[t] for t in ts))) if full else ()) if k != "gc"))
+        say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} slow{sum(S[t]['waits']['close'].get('slow', 0) for t in ts) / st.mean(s['waits']['close']['count'] for s in S.values()) * 1000:.0f}ms " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(set().union(*(H[t] for t in ts))) if full else ()) if k not in ("gc", "tick", "cycle", "resume")))
     gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc]
     line("calm", calm, 1); line("gc", gc, 1); line("bad", [t for t in calm if W(t) > 3 * st.median(map(W, calm))], 1)
     period = int(os.environ.get("PERIOD", 1)); knobs = [(k.split("=")[0], k.split("=")[1].split("/")) for k in title.split(" ")[-1].split(",") if "/" in k and "=" in k]
@@ -80,7 +80,7 @@ def stages(o, pids, title):
     cols = [(n, vs, j) for n, vs in knobs if n[:2] != "gc" for j in range(1, len(vs))]
     for n, vs in knobs:
         for j, v in enumerate(vs):
-            if n[:2] == "gc": line(f"{n}={v}", ts := [t for t in gc if arm(n, vs, t) == j and t % 4 == 0], 1); say("   " + " ".join(f"{S[t]['waits']['list']['p99_ms']:.0f}/{W(t):.0f}" for t in ts))
+            if n[:2] == "gc": line(f"{n}={v}", ts := [t for t in gc if arm(n, vs, t) == j and t % 4 == 0], 1); say("   " + " ".join(f"{S[t]['waits']['list']['p99_ms']:.0f}/{W(t):.0f}/{S[t]['waits']['close']['slow'] * 100 // S[t]['waits']['close']['count']}%" for t in ts))
     if not cols: return
     def fit(y):  # a robust regression on differences of neighbouring seconds
         X = [([(arm(n, vs, t + d) == j) - (arm(n, vs, t) == j) for n, vs, j in cols], math.log(min(y(t + d), 1e4) / min(y(t), 1e4))) for t in calm for d in (1, 2, 3) if t + d in calm and min(y(t), y(t + d)) > 0]
@@ -124,7 +124,7 @@ def read(name, deep):
         say(f" marking {len(marking) * 20}ms, CPUs: " + " ".join(f"{k} {v:.2f}" for k, v in G.most_common(13)) + " | " + " ".join(f"{k} {v:.2f}" for k, v in leaf.most_common(12)) + f" | usual loops {sum(v for ns, v in folded.items() if any('Loop).drive' in f for f in ns)) * o['rate'] / 1e6 / len(pids):.2f}")
         if deep:
             say(" F " + " ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(50))); say(" T " + tree(folded, .45)); say(" G " + tree(gfold, .7))
-    stages(o, pids, title)
+    stages(o, pids, title); say(sh(f"grep '^gc ' {D}/{name}.out | tail -2 | cut -c1-130").strip())
     if os.environ.get("SERIES") == "0": return
     text = []
     for i, s in enumerate(o["series"]):

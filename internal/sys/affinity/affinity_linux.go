@@ -56,6 +56,9 @@ func Keep(cpus []int) error {
 // Pin keeps the calling goroutine on one CPU for the rest of its life. Its thread then ends with it.
 func Pin(cpu int) error {
 	runtime.LockOSThread()
+	if os.Getenv("GNICE") != "" {
+		raisePriority(unix.Gettid())
+	}
 	setSlice(shortSlice)
 	return unix.SchedSetaffinity(0, setOf([]int{cpu}))
 }

@@ -2,11 +2,9 @@ package memory
 
 import (
 	"context"
-	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/beat"
@@ -69,35 +67,12 @@ func (h heap) dueAt(at time.Time, rate float64) bool {
 func CollectEarly(ctx context.Context) {
 	if os.Getenv("LLK") != "" && trial.GC.Load() >= 0 && os.Args[1] == "node" {
 		go func() {
-			procs := runtime.GOMAXPROCS(0)
 			for {
-				time.Sleep(time.Until(time.Now().Truncate(4 * time.Second).Add(4*time.Second + 100*time.Millisecond)))
-				v := trial.GC.Load()
-				if v >= 3 {
-					runtime.GOMAXPROCS(procs + 4)
+				time.Sleep(time.Until(time.Now().Truncate(4 * time.Second).Add(4*time.Second + 50*time.Millisecond)))
+				if trial.GC.Load() == 3 {
+					time.Sleep(time.Duration(os.Args[3][1]-'1') * 300 * time.Millisecond)
 				}
-				began, cycles := time.Now(), metric("/gc/cycles/total:gc-cycles")
-				var done atomic.Bool
-				for range runtime.GOMAXPROCS(0) / 2 {
-					if v >= 2 {
-						go func() {
-							for !done.Load() {
-								sched.Nap(100 * time.Microsecond)
-								runtime.Gosched()
-							}
-						}()
-					}
-				}
-				go func() {
-					for metric("/gc/cycles/total:gc-cycles") == cycles {
-						time.Sleep(5 * time.Millisecond)
-					}
-					done.Store(true)
-					hMark.Add(time.Since(began), 1)
-				}()
-				runtime.GC()
-				time.Sleep(300 * time.Millisecond)
-				runtime.GOMAXPROCS(procs)
+				collect()
 			}
 		}()
 	}
@@ -115,12 +90,28 @@ func CollectEarly(ctx context.Context) {
 		switch wait := time.Until(at); {
 		case wait <= lookInterval && now.collections == before.collections && now.dueAt(at, rate):
 			time.Sleep(wait)
-			runtime.GC()
+			collect()
 		case now.collectionDue(before):
-			runtime.GC()
+			collect()
 		}
 		before = now
 	}
 }
 
 var hMark = trial.NewHist("mark")
+
+func collect() {
+	began, cycles := time.Now(), metric("/gc/cycles/total:gc-cycles")
+	v := trial.GC.Load()
+	trial.Marking.Store(v == 2 || v == 4 || kCalm.On())
+	go func() {
+		for metric("/gc/cycles/total:gc-cycles") == cycles {
+			time.Sleep(5 * time.Millisecond)
+		}
+		trial.Marking.Store(false)
+		hMark.Add(time.Since(began), 1)
+	}()
+	runtime.GC()
+}
+
+var kCalm, kDear = trial.New("calm", 0), trial.New("dear", 256)

@@ -112,7 +112,7 @@ func (c cycle) next(now time.Time, allocated, live int64) cycle {
 	wanted := float64(allocated-c.allocated) * float64(wantedPeriod) / float64(now.Sub(c.began)+1)
 	step := c.growth * stepPercent / 100
 	if c.dearPages {
-		step = min(step, maxDearStep)
+		step = min(step, kDear.Load()<<20, max(step/2, maxDearStep))
 	}
 	busy := int64(min(wanted, float64(min(c.growth+step, c.memory/3))))
 	growth := max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))

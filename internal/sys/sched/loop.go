@@ -159,8 +159,8 @@ func (p *Loop) drive(ctx context.Context) {
 			hLong.Add((now-start-time.Duration(c1.Nano()-c0.Nano()))*1000000/(now-start), int64((now-start)/time.Microsecond))
 		}
 		want := kNice.Load()
-		if v := trial.GC.Load(); v >= 1 && v <= 3 {
-			want = 10
+		if trial.Marking.Load() {
+			p.slice.Store(int64(2 * time.Millisecond))
 		}
 		if d.release != nil && (want != nice || d.fresh) {
 			nice, d.fresh = want, false

@@ -35,6 +35,9 @@ type pace struct {
 // cycle returns the least time from the start of one cycle to that of the next, while the loop is busy.
 func (p *pace) cycle() time.Duration {
 	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
+	if kPace.Load() == 1 {
+		return shortCycle + time.Duration(share(lightLoad, 0.8)*float64(700*time.Microsecond-shortCycle)) + time.Duration(share(0.8, fullLoad)*float64(800*time.Microsecond))
+	}
 	if c := kPace.Micros(); c > 0 {
 		return shortCycle + time.Duration(share(0.35, 0.6)*float64(c-shortCycle)) + time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-c))
 	}

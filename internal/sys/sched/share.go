@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"slices"
 	"time"
 
@@ -98,6 +99,21 @@ func (s *Share) Queue(job Job) {
 func (l *Lane) fitWriteTime(began time.Duration) {
 	writeTime := classes[cause.Write].turnTime
 	l.Writes.limit = writeTime
+	least := kWT.Micros()
+	if v := trial.GC.Load(); v == 1 || v == 4 {
+		least = 250 * time.Microsecond
+	}
+	if least > 0 {
+		var age time.Duration
+		for _, f := range l.Writes.flows {
+			if len(f.jobs) > 0 {
+				age = max(age, l.Now()-f.jobs[0].since)
+			}
+		}
+		if l.Writes.limit = least + age/50; l.Writes.limit < writeTime {
+			return
+		}
+	}
 	if len(l.Writes.flows) > 0 {
 		l.Writes.limit = min(max((l.Now()-began-l.Writes.spent)/2, writeTime), mostWriteTime)
 	}
@@ -183,3 +199,5 @@ func (s *Share) Sweep() (delay time.Duration, behind []uint64) {
 	}
 	return delay, behind
 }
+
+var kWT = trial.New("wt", 0)

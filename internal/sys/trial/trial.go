@@ -93,3 +93,5 @@ func init() {
 }
 
 var GC = New("gcv", -1)
+
+var Marking atomic.Bool

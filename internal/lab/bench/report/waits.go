@@ -77,6 +77,7 @@ type Waits struct {
 	P99    float64 `json:"p99_ms"`
 	P999   float64 `json:"p999_ms"`
 	Max    float64 `json:"max_ms"`
+	Slow   int64   `json:"slow"`
 	// Pairs of a wait in microseconds and how often it occurred.
 	Histogram [][2]uint32 `json:"histogram_us,omitempty"`
 }
@@ -125,6 +126,7 @@ func (t *tally) waits() Waits {
 			w.Histogram = append(w.Histogram, [2]uint32{uint32(bar.To), uint32(bar.Count)})
 		}
 	}
+	w.Slow = w.Over(25 * time.Millisecond)
 	return w
 }
 

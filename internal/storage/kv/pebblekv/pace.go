@@ -87,6 +87,9 @@ type pacedFile struct {
 
 // Write gets a block or two at a time, and none of Pebble's locks is held.
 func (f *pacedFile) Write(p []byte) (int, error) {
+	for trial.Marking.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
 	if rest := f.engine.restBetweenSlices(); rest > 0 && time.Since(f.restedAt) >= timeSlice {
 		sleep(rest)
 		f.restedAt = time.Now()

@@ -42,6 +42,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -59,6 +60,11 @@ const (
 	// DefaultWorkers is the default of Options.Workers.
 	DefaultWorkers   = 16
 	defaultFileBytes = 8 << 20
+	// A cut waits for a round trip to every shard, and most have few changes. So it asks so many times as many shards
+	// at once as it has workers, each for a small page.
+	glancesPerWorker = 6
+	// A round of Follow goes by the time that the last one has heard, if that was no longer ago than this.
+	maxTimeCarried = 3 * time.Second
 	// A crash costs about so much work.
 	saveInterval = 2 * time.Second
 	// A round begins again so often, for tables that have come or gone, or whose changes were not kept for long enough.
@@ -107,6 +113,9 @@ type Backup struct {
 	mu       sync.Mutex
 	manifest *archive.Manifest
 	savedAt  time.Time
+	// heardUs is a shard's time from the last page, which came at heardAt.
+	heardUs int64
+	heardAt time.Time
 }
 
 // Open goes on with the backup that is in a store, or begins one.
@@ -145,17 +154,18 @@ func (b *Backup) Manifest() *archive.Manifest { return b.manifest }
 // After an error it may be called again, and goes on from what it had saved.
 func (b *Backup) Cut(ctx context.Context) error {
 	defer b.keepHolds(ctx)()
-	return b.cut(ctx)
+	return b.cut(ctx, false)
 }
 
-func (b *Backup) cut(ctx context.Context) (err error) {
+// cut may choose its moment by the clock, where nobody waits for it to have every acknowledged write.
+func (b *Backup) cut(ctx context.Context, byClock bool) (err error) {
 	for range 1 + maxRestarts {
-		if b.stale {
+		if byClock = byClock && !b.stale; b.stale {
 			if err := b.reload(ctx); err != nil {
 				return err
 			}
 		}
-		err = b.round(ctx)
+		err, byClock = b.round(ctx, byClock), false
 		if errors.Is(err, errLostPlace) || errors.Is(err, errCatalogChanged) {
 			continue
 		}
@@ -190,14 +200,16 @@ func (b *Backup) reload(ctx context.Context) error {
 
 // round cuts at a time that every shard has reached, and so is later than any change to a record that a snapshot has
 // left out.
-func (b *Backup) round(ctx context.Context) error {
+func (b *Backup) round(ctx context.Context, byClock bool) error {
 	began, err := b.followCatalog(ctx)
 	if began && err == nil { // A snapshot takes long, and the list of tables would be old.
 		if err = b.read(ctx, 0); err == nil {
 			_, err = b.followCatalog(ctx)
 		}
 	}
-	if err == nil {
+	if byClock && !began && b.mayCarryTime() { // That saves asking every shard for its time, which is half of a round.
+		b.manifest.ReachedUs = max(b.manifest.ReachedUs, b.heardUs+time.Since(b.heardAt).Microseconds())
+	} else if err == nil {
 		err = b.read(ctx, 0)
 	}
 	if err != nil {
@@ -243,6 +255,17 @@ func (b *Backup) round(ctx context.Context) error {
 	return nil
 }
 
+// mayCarryTime is false for a table that is being dropped, whose last cut must have all its writes, and for one whose
+// eras the last round has not told.
+func (b *Backup) mayCarryTime() bool {
+	for _, t := range b.tables {
+		if t.listed.Dropping || t.eras() == 0 {
+			return false
+		}
+	}
+	return time.Since(b.heardAt) < maxTimeCarried
+}
+
 // Confirm returns nil if every file that the manifest names is stored. If one is not it returns a *archive.Damage, but
 // first copies that table again, so that the last moment can be restored.
 func (b *Backup) Confirm(ctx context.Context) error {
@@ -269,7 +292,7 @@ func (b *Backup) confirm(ctx context.Context) error {
 			continue
 		}
 		if b.stale = err != nil; err == nil {
-			err = b.cut(ctx)
+			err = b.cut(ctx, false)
 		}
 		return cmp.Or(err, faults)
 	}
@@ -308,12 +331,13 @@ func explainLack(c *archive.Copy, fault error) error {
 // its place does not stop the others, so that one restart of the round serves all that have.
 func (b *Backup) read(ctx context.Context, untilUs int64) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(b.Workers)
+	workers.SetLimit(glancesPerWorker * b.Workers)
+	turns := semaphore.NewWeighted(int64(b.Workers))
 	for _, id := range slices.Sorted(maps.Keys(b.tables)) {
 		t := b.tables[id]
 		for _, s := range t.segments {
 			workers.Go(func() error {
-				err := b.readSegment(ctx, t, s, untilUs)
+				err := b.readSegment(ctx, t, s, untilUs, turns)
 				if errors.Is(err, errLostPlace) {
 					t.lost.Store(&err)
 					return nil
@@ -349,7 +373,7 @@ func (b *Backup) Follow(ctx context.Context) error {
 			return nil
 		}
 		last = time.Now()
-		err := b.cut(ctx)
+		err := b.cut(ctx, true)
 		if err == nil && suspect.Load() {
 			err = b.confirm(ctx)
 			suspect.Store(false)

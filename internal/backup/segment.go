@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	pageRows = 10_000
+	glanceRows, pageRows = 1000, 10_000
 	// A segment that has less than this part of a file keeps it until the cut, to share a file with the others.
 	keptPart = 64
 )
@@ -66,38 +68,59 @@ func (t *table) eras() (digest uint64) {
 
 func (s *segment) size() int { return s.records.Size() + s.changes.Size() }
 
-func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs int64) error {
-	for more := true; more; {
-		page, err := b.readPage(ctx, t, s, untilUs)
-		if err != nil {
+// readSegment takes one of the turns for all but a first small page of changes. They bound the memory.
+func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs int64, turns *semaphore.Weighted) (err error) {
+	more := true
+	if t.FromUs != 0 {
+		if more, err = b.addPage(ctx, t, s, untilUs, glanceRows); err != nil || !more && s.size() < b.FileBytes/keptPart {
 			return err
 		}
-		for _, c := range page.Changes {
-			if c.TimeUs == 0 {
-				s.records.Add(c)
-			} else {
-				s.changes.Add(c)
-			}
-		}
-		s.cursor, s.eras, more = page.Cursor, page.Eras, page.InSnapshot || page.More && untilUs != 0
-		b.mu.Lock()
-		b.manifest.ReachedUs = max(b.manifest.ReachedUs, page.NowUs)
-		t.LastStampMs = max(t.LastStampMs, page.LastStampMs)
-		b.mu.Unlock()
-		if s.size() >= b.FileBytes || !more && s.size() >= b.FileBytes/keptPart {
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turns.Release(1)
+	for more {
+		if s.size() >= b.FileBytes {
 			if err := b.flush(ctx, t, s); err != nil {
 				return err
 			}
 		}
+		if more, err = b.addPage(ctx, t, s, untilUs, pageRows); err != nil {
+			return err
+		}
 	}
-	return nil
+	if s.size() < b.FileBytes/keptPart {
+		return nil
+	}
+	return b.flush(ctx, t, s)
 }
 
-func (b *Backup) readPage(ctx context.Context, t *table, s *segment, untilUs int64) (page *api.ChangesReply, _ error) {
+func (b *Backup) addPage(ctx context.Context, t *table, s *segment, untilUs int64, rows int) (more bool, _ error) {
+	page, err := b.readPage(ctx, t, s, untilUs, rows)
+	if err != nil {
+		return false, err
+	}
+	for _, c := range page.Changes {
+		if c.TimeUs == 0 {
+			s.records.Add(c)
+		} else {
+			s.changes.Add(c)
+		}
+	}
+	s.cursor, s.eras = page.Cursor, page.Eras
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.manifest.ReachedUs, t.LastStampMs = max(b.manifest.ReachedUs, page.NowUs), max(t.LastStampMs, page.LastStampMs)
+	b.heardUs, b.heardAt = page.NowUs, time.Now()
+	return page.InSnapshot || page.More && untilUs != 0, nil
+}
+
+func (b *Backup) readPage(ctx context.Context, t *table, s *segment, untilUs int64, rows int) (page *api.ChangesReply, _ error) {
 	req := &api.ChangesRequest{
 		Table: t.Table, Cursor: s.cursor, Start: api.ChangesRequest_SNAPSHOT, Segment: uint32(s.number),
 		Segments: uint32(len(t.segments)),
-		Limit:    uint32(min(pageRows, b.FileBytes)), Backup: &api.BackupRead{UntilUs: untilUs},
+		Limit:    uint32(min(rows, b.FileBytes)), Backup: &api.BackupRead{UntilUs: untilUs},
 	}
 	if b.newTables != nil { // The cluster has data format 5.
 		req.Backup.Table = t.TableID

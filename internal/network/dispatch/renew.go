@@ -19,7 +19,7 @@ func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []st
 		return "", err
 	}
 	var calls errgroup.Group
-	calls.SetLimit(maxScanCalls)
+	calls.SetLimit(bulkGroups) // The calls are small, and a standby waits for them at each cut.
 	latest := make([]token.Token, len(table.Ranges))
 	for i, r := range table.Ranges {
 		calls.Go(func() error {

@@ -79,6 +79,10 @@ func (b *bulkWrite) advance() {
 	case b.mayBegin():
 		b.stepDue = true
 		b.term.After(0, b.step)
+	case b.begun == len(b.results) && len(b.results) <= leastBulkWindow && b.op.Writes[0].Follower != 0:
+		// A standby's cut brings each shard a few writes. If each group kept the lane until its commit, the cut would take
+		// as many commits in a row as the lane has shards.
+		b.leaveLane()
 	}
 }
 

@@ -10,3 +10,5 @@ If it recurs, send the node SIGQUIT. Killing such a node is an ordinary crash.
 **The likely cause, found by a tester an hour later.** A gateway's query asked for the view while it held its stripe's lock. If the node's view had just advanced, adopting it took that
 lock again, and the node hung for good, also at SIGTERM. HTTP queries beside any change of the catalog showed it within 11 s. The query now reads the view that it has
 (`TestAnInquiryDoesNotAdoptItsNodesLaterView`). That bug was in the run above, but without a dump we cannot be sure that it struck there.
+
+`TestEveryPromiseHoldsUnderEveryKindOfFault` also failed once at dcd695ce, before the fix: a node stopped answering, the catalog stayed down, and the test took minutes to end. It has gateways and constant changes of the catalog, but again we have no dump.

@@ -138,3 +138,23 @@ The branch's nodes logged each election and each warm-up of an index leader. One
 | `reshard`, 4,000 a second on six CPUs of a busy machine, with 30, 16 and 8 shards | All six changes ended, no answer was wrong, and the audit passed | 3,529 calls failed, and the lookups' p99 was up to 7.5 times the calm one. The floor's p99 was 338 ms in that run, so it says nothing of the waits. |
 
 `slow` and `overload` were not run again, so their misses stand. Nor was a worst hour with more CPUs for the generator (`--generator-cpus 8 --share-cpus`), which is the next thing to try.
+
+## The last run collapsed
+
+`ledgerline bench worst-hour` at 5f4d7925, on 32 cores, seed 746009659. The host withheld 0.13% of the CPU. No answer was wrong, and the audit passed. **It is far worse than [the run before](#ten-minutes), in which no call failed.**
+
+| | Goal | Found |
+|---|--:|--:|
+| Failed calls; token holders among them | 0.001%; 0 | **2.67%; 73,978,** all from the cut on |
+| Lookup p99 after the freeze; the slowness; the kill; the return | 10 | 4.1; **18.7**; 9.3; 4.2 |
+| After the cut; the healing | 10 | **failed; failed** |
+| The slowest lookup after the freeze; the kill | 100 | 83; **112** |
+| A match appears | 2,000 | 89 until the cut, and then **not always** |
+| The build's rows a second; writes' p99 meanwhile | 200,000; 25 | 358,000; **39** |
+| Most moves of a leader after the kill; the cut | 2 | **4; 7** |
+
+In the cut the slow node is in every majority of its copyset. Leaders there stepped down 602 times for want of one, and 359 times more after the healing, and one node refused 358,000 writes.
+Over the minute of the cut 18,600 calls a second were answered. The generator fell 47 s behind, and took two minutes to catch up, so part of the later waits is its own.
+
+**We have not traced it, and do not know whether it is new or a matter of chance.** The [runs on machines](../speed/where-the-time-goes.md#what-the-runs-found) had the same collapse at a92c8703, beside one dead and one starved node.
+Changes since then that bear on it are the rules for noisy hosts, the clients' calls to followers, and eight entries in flight. The next step is to run the cut alone with each of those taken out.

@@ -110,3 +110,25 @@ These had three CPUs of a machine at a load of 40 to 260. The models later had i
 In each loaded upgrade, three old nodes had 65,000 records. That release's `bench steady`, at 300 a second, and 00d62b12's shop ran while each node got the new program.
 No call failed, of 18,000 and of 411 and 324 visits, and the audits passed. Every visitor then returned with its old cookies. The old program's backup was restored into a new cluster,
 and so was a copy that the new program had continued. Both had exactly the records of an export. Then 00d62b12's 77 tests of the Python client and 9 of boto3 passed, unchanged.
+
+## The last checks of 0.2.0
+
+The host withheld up to 35% of this machine's CPU during the first three.
+
+| Check | Result |
+|---|---|
+| All checks, at dcd695ce | **Failed four ways.** A script had a wrong type, and `TestDoubts` met the new rule on time; both are mended. The fault run hung, [probably by a deadlock](../bugs/bug-node-that-did-not-stop.md) that is fixed. In `TestTransactionsOfMegabytesCommitOrAreTooLarge` a get of 16 MB took 30 s, and its retries were refused until the test gave up. We take that for starvation, and have not traced it. |
+| 313 scripts, at efe4f8cb | 298 pass, three fail, and 12 could not be staged, of which six need data format 3. One failure was a backup that [ignored `--workers`](../features/standby.md#where-the-lag-goes), which is mended. The merge of grown records missed its minute. The busy large record failed one of two more runs, as it did at a92c8703. |
+| Three testers: 1.5 million calls and about 480 faults | Six finds, all fixed. A refused change took effect, and deleted records. A standby dropped its tables beside duplicates, and stalled after losing a shard. A partial promotion made transactions twice. A consistent scan denied a table. A query deadlocked its node. The last tester found no loss or wrong answer at 5f4d7925. |
+| A newcomer, by the guides alone | Recovered from a dark machine, a stolen key and a lost disk, and followed a sign-up through the code. A node whose directory was deleted had gone on serving, and now stops. |
+
+### The last timings
+
+[The comparison](../../bench/README.md#results) is of 4f40daba. **On small data this version takes 18% more CPU than 00d62b12, and its lookups' p99 is twice as long,** in the one round in which neither run was void.
+So answering a lookup in two hops has not won back what the fix for paused clocks cost. Citus could not be installed on that machine.
+
+| At 5f4d7925, on 32 cores, for ten minutes | The host withheld | Slower lookup's p99, ms | Slowest write's | µs an operation | Limits |
+|---|--:|--:|--:|--:|---|
+| 40 million records, at 50,000 a second, without an audit | 1.3%, so void | 4.6 | 23.7 | 309 | Held over the run. Writes had 26 to 31 ms in each of the last four minutes, and 216 were refused in the warm-up, we think. |
+| The usual data, at 80,000 a second, without an audit | 0.3% | 2.25 | 69.6 | 190 | **Missed.** No call failed. Writes had 11 to 21 ms in five of the minutes, and 60 to 160 in the others. |
+| [The worst hour](../cluster/worst-hour-causes.md#the-last-run-collapsed) | 0.13% | failed | failed | 266 | Missed |

@@ -123,7 +123,7 @@ The host withheld up to 35% of this machine's CPU during the first three.
 | A newcomer, by the guides alone | Recovered from a dark machine, a stolen key and a lost disk, and followed a sign-up through the code. A node whose directory was deleted had gone on serving, and now stops. |
 | All checks, at 5eecaef3, in a fresh clone | Pass, in 22 minutes. The rows below are of that commit too. |
 | 4,500 new schedules from seed 2900000, of the 20,000 that we wanted | **Two fail,** by a shard that waits for an operator. In 2900213 two logs are damaged together during a move. In 2900301 one of the catalog's five replicas is on an old disk, and is damaged again as a partner reboots. Neither is traced further, and both are expected failures. |
-| The three scripts that had failed | The backup and the merge pass. The busy large record failed again, on a full machine, and has not been run on an idle one. |
+| The three scripts that had failed | The backup and the merge pass. The busy large record failed again on a full machine. In its one run on an idle one it passed, with no call late. |
 | The outside check of the promises, seed 281041: members, disks, crashes, mixed | 249,000 calls. It reports 71 breaches of its rule on errors, and the histories have exactly 71 `cursor_expired`, which that rule predates. Every other rule held, but for two that only repeat that verdict. |
 | test/outside, seed 281042, with an upgrade from 00d62b12 | 283,000 calls, and no breach. A first try did not start, since its directory's name was taken. |
 | The loaded upgrades from 00d62b12 and dd52f38e, their backups, and 00d62b12's shop and tests | All held. |

@@ -132,3 +132,6 @@ const (
 	// TwoEndSlots has the log note its end in two places, and needs no watermark in a segment.
 	TwoEndSlots Feature = Format6
 )
+
+// The features of format 7.
+const ()

@@ -24,16 +24,19 @@ var (
 	format4 string
 	//go:embed format-5.txt
 	format5 string
+	//go:embed format-6.txt
+	format6 string
 )
 
 // released has the record of each format before the newest.
 var released = map[uint32]func() record{
 	Format4: sync.OnceValue(func() record { return readRecord(format4) }),
 	Format5: sync.OnceValue(func() record { return readRecord(format5) }),
+	Format6: sync.OnceValue(func() record { return readRecord(format6) }),
 }
 
 // Gated reports whether Permit and Strip have anything to do at a format.
-func Gated(format uint32) bool { return format >= Format4 && format < Format6 }
+func Gated(format uint32) bool { return format >= Format4 && format < Format7 }
 
 // Permit refuses a request that uses anything which a cluster's data format lacks.
 // At the newest format that costs one comparison.

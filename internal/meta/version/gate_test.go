@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
-	"os"
 	"strings"
 	"testing"
 
@@ -16,14 +15,10 @@ import (
 
 // The record was once written again by mistake, with the new fields in it, and Permit then let everything pass.
 func TestTheRecordOfAReleasedFormatNeverChanges(t *testing.T) {
-	format6, err := os.ReadFile("testdata/format-6.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, r := range []struct{ release, text, sum string }{
 		{"dd52f38e", format4, "9edfbdec21f4d917fa25d9493683f86d3f71e8a4a89c6b5bb6112afb52770959"},
 		{"00d62b12", format5, "e371024d7e12ede799e05086630a48f55ec22377da2a7c73da3fee4d1ac63707"},
-		{"0.2.0", string(format6), "f42460dfc5efd0bd0f00336790fdd1fa25dbb7bd08e6893c47ca3f21a20733d8"},
+		{"0.2.0", format6, "f42460dfc5efd0bd0f00336790fdd1fa25dbb7bd08e6893c47ca3f21a20733d8"},
 	} {
 		if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.text))); got != r.sum {
 			t.Errorf("the record of the format of %s is not as that release has it", r.release)
@@ -89,7 +84,7 @@ func TestStripLeavesWhatAFormatHas(t *testing.T) {
 }
 
 func BenchmarkPermit(b *testing.B) {
-	for _, format := range []uint32{Format4, Format6} {
+	for _, format := range []uint32{Format4, Format6, Format7} {
 		b.Run(fmt.Sprint("format ", format), func(b *testing.B) {
 			for b.Loop() {
 				if refusal := Permit(format, plainWrite); refusal != nil {

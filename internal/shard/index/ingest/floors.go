@@ -88,8 +88,9 @@ func (in *Ingester) headRows() int {
 }
 
 // KeepHead is told of a value that is much written. It can have a floor only while its head is in memory, read or not.
+// A build's chunks pass by the cache, so no head is kept before the build has ended.
 func (in *Ingester) KeepHead(value []byte) {
-	if in.givesFloors() && in.usesLeases() {
+	if in.state.Validated() && in.givesFloors() && in.usesLeases() {
 		in.cache.KeepEnd(value, in.headRows())
 	}
 }

@@ -29,6 +29,11 @@ func TestAClusterUpgradesFromFormat5UnderLoadAndCanGoBack(t *testing.T) {
 	upgradeUnderLoadAndGoBack(t, version.Format5)
 }
 
+func TestAClusterUpgradesFromFormat6UnderLoadAndCanGoBack(t *testing.T) {
+	t.Parallel()
+	upgradeUnderLoadAndGoBack(t, version.Format6)
+}
+
 func upgradeUnderLoadAndGoBack(t *testing.T, format uint32) {
 	old, this := oldRelease(t, format), thisRelease(t)
 	f := startFleet(t, old, local.Config{})
@@ -42,9 +47,17 @@ func upgradeUnderLoadAndGoBack(t *testing.T, format uint32) {
 		feed.check(f.gateway(node))
 	}
 
-	checkTheGoClientRefuses(t, f.client)
+	if format < version.Format6 {
+		checkTheGoClientRefuses(t, f.client)
+	}
 	install(1, this)
-	checkNewCallsAreRefused(f.gateway(1))
+	if format < version.Format6 {
+		checkNewCallsAreRefused(f.gateway(1))
+	} else {
+		for node := range f.Nodes() {
+			checkNewCallsWork(f.gateway(node))
+		}
+	}
 	checkMeanings(f.gateway(1), format >= version.Format5)
 	f.checkCursorsCross()
 	reshard(t, f.client, "items", 8)
@@ -70,9 +83,7 @@ func upgradeUnderLoadAndGoBack(t *testing.T, format uint32) {
 	past.check(f.gateway(0))
 	feed.check(f.gateway(0))
 	checkMeanings(f.gateway(2), true)
-	for _, c := range newCalls {
-		f.gateway(2).do(c.call, "%s", c.body)
-	}
+	checkNewCallsWork(f.gateway(2))
 	run(t, this.program, f.Cluster, "restore", "--from", backup, "--table", "chat", "--as", "restored")
 	g := f.gateway(1)
 	g.wantRows("a restored table", g.rest("POST restored/scan", `"limit": 50`, ""), g.rest("POST chat/scan", `"limit": 50`, ""))
@@ -127,6 +138,12 @@ var newCalls = []feature{
 	{"POST items/indexes/by_kind/query", `{"match": {"kind": 1}, "consistent": true}`},
 	{"POST items/indexes/by_kind/query", `{"match": {"kind": 1}, "count": true, "sum": ["code"]}`},
 	{"PUT items/indexes/tallied", `{"partition": ["kind"], "shards": 1, "totals": []}`},
+}
+
+func checkNewCallsWork(g gateway) {
+	for _, c := range newCalls {
+		g.do(c.call, "%s", c.body)
+	}
 }
 
 func checkNewCallsAreRefused(g gateway) {

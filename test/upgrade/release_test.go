@@ -17,7 +17,9 @@ import (
 )
 
 // commits has the releases from which clusters are upgraded, by their data formats.
-var commits = map[uint32]string{version.Format3: "07279f2b", version.Format4: "dd52f38e", version.Format5: "00d62b12"}
+var commits = map[uint32]string{
+	version.Format3: "07279f2b", version.Format4: "dd52f38e", version.Format5: "00d62b12", version.Format6: "e3f7414d",
+}
 
 // forEachRelease takes the releases whose clusters this one can join.
 func forEachRelease(t *testing.T, test func(t *testing.T, format uint32)) {

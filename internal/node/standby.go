@@ -114,6 +114,12 @@ func (n *node) copyOf(address string) error {
 		"stop that node first, or rehearse a restore on a network of its own", n.Dir, address)
 }
 
+// rolledBack ends a run because the peer at an address has heard more of this node than it knows. If that came from a copy
+// which still runs, the run counts as superseded.
+type rolledBack struct{ witness string }
+
+func (rolledBack) Error() string { return "this machine has been rolled back" }
+
 // superseded ends a run because another process has recovered from a copy of its disk.
 type superseded struct {
 	self    *wire.Identity

@@ -1633,7 +1633,9 @@ type NodeMeta struct {
 	// The peers that had left an escrow, with whichever witnesses, when they were last heard.
 	PlannedStops []api.NodeID `protobuf:"varint,187,rep,packed,name=planned_stops,json=plannedStops,proto3" json:"planned_stops,omitempty"`
 	// How far its partners had got, from data format 6 on.
-	Heard         []*HeardStamp `protobuf:"bytes,410,rep,name=heard,proto3" json:"heard,omitempty"`
+	Heard []*HeardStamp `protobuf:"bytes,410,rep,name=heard,proto3" json:"heard,omitempty"`
+	// Orders the node's incarnations, if this one began at data format 7 or later (package rollback).
+	Rank          uint64 `protobuf:"varint,411,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1766,13 @@ func (x *NodeMeta) GetHeard() []*HeardStamp {
 		return x.Heard
 	}
 	return nil
+}
+
+func (x *NodeMeta) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
 }
 
 // HeardStamp is the highest stamp that a node has had from another (package rollback).
@@ -3197,7 +3206,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc4\x04\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xd9\x04\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3216,7 +3225,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aescrows\x18\xba\x01 \x03(\v2\x17.ledgerline.wire.EscrowR\aescrows\x120\n" +
 	"\rplanned_stops\x18\xbb\x01 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\fplannedStops\x122\n" +
-	"\x05heard\x18\x9a\x03 \x03(\v2\x1b.ledgerline.wire.HeardStampR\x05heard\"X\n" +
+	"\x05heard\x18\x9a\x03 \x03(\v2\x1b.ledgerline.wire.HeardStampR\x05heard\x12\x13\n" +
+	"\x04rank\x18\x9b\x03 \x01(\x04R\x04rank\"X\n" +
 	"\n" +
 	"HeardStamp\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +

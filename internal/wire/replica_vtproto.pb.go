@@ -533,6 +533,7 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r.MissingThrough = m.MissingThrough
 	r.GivenUpBy = m.GivenUpBy
 	r.Ticket = m.Ticket.CloneVT()
+	r.Rank = m.Rank
 	if rhs := m.BoundTo; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1900,6 +1901,9 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 				return false
 			}
 		}
+	}
+	if this.Rank != that.Rank {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4068,6 +4072,13 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rank))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Heard) > 0 {
 		for iNdEx := len(m.Heard) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Heard[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6151,6 +6162,9 @@ func (m *NodeMeta) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Rank != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rank))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10821,6 +10835,25 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rank", wireType)
+			}
+			m.Rank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rank |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

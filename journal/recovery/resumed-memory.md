@@ -30,6 +30,45 @@ A challenge is met by echoes of a stamp that was made after it came, since the s
 (`rollback_challenge.pml -DNO_FRESH_ECHO`). That takes two or three heartbeats after a start, a pause or a cut. Beside a dead partner it takes 2 s.
 At first every peer was challenged. One that shares no shard never got the challenge, and a recovery waited for its answer for good.
 
+## Snapshots from before a reboot
+
+An echo of another incarnation was ignored, since "crash vectors order incarnations". They do, but only once they are exchanged, and the challenges held them up.
+The witness took the resumed stamps for a new incarnation's, and its echo of those [met the challenge](../bugs/bug-snapshot-from-before-a-reboot.md).
+
+| Option | Verdict |
+|---|---|
+| Compare the logs' positions across incarnations | A restored disk is behind for good, and would start again for ever. |
+| The witness keeps the ids that it has seen replaced | It needs no clock, but misses a snapshot whose incarnation the witness never heard, as after a move. |
+| A count on the disk, which rises with each incarnation | Every restored disk would be outranked, and start twice. |
+| That count, or the time of day if that is higher | Nearly right. It failed `TestAnEmptiedReplicaSupersedesNobodyWhoseClockWasOnceAhead`: an abandoned disk had stored ranks from a clock that was ahead, and sent the one intact node into recovery. |
+| The same, but a rank that was only stored shuts out just itself, and the lowest all below it | Chosen. A witness stores eight ranks of each partner. |
+| Also forget the stored ranks above one that is admitted | It would spare one false alarm, after a frame that outlives two processes. `rollback_ranks.pml` found a loss: a restore under a slow clock erases the evidence. |
+
+An original that wakes beside its running copy is now outranked before its replicas learn that they are superseded. It used to stand by then, so a node that has noticed
+a rollback asks the witness where else it runs. A frame grows by another 24 bytes, which version 0.2.0 ignores.
+
+## Not waiting for the dead
+
+Each challenge waited 2 s for a dead partner, and each stall of a second began that afresh. So [a sound majority served nothing](../bugs/bug-challenges-waited-for-the-dead.md).
+A challenge does two things: it brings the challenger's own echo, and it waits for the others'. `rollback_silent.pml` shows when the second is needless.
+
+| Option | Verdict |
+|---|---|
+| Wait only once for a partner that stays silent | The snapshot's memory says that too, and the partner may have come back since (`-DNO_BRIEFNESS`). |
+| The challenged node leaves out the partners that it has demoted | It is the one whose memory is in doubt. And a challenge is of a node, so one shard with another group would hold up all. |
+| The challenger heeds it in the shards where its own log makes it part of every majority | Chosen. A change that is logged and not yet applied ends that (`-DNO_PENDING_CHANGE`). |
+| Any set of echoes that meets every majority | It would cover five replicas. But a dead voter may hold uncommitted entries whose places a resumed leader uses again, so each stall would need a new term. |
+| After a silence of under 2 s, do not wait for a partner that has been silent for 3 s | Chosen as well, for planned stops, five replicas and the first ten seconds after a death. Had that partner come back, its own challenge would have outlasted the silence. |
+
+We first missed that a demoted voter is still sent entries. A resumed leader would give their places to others in the same term, and the voter would keep the wrong ones
+(`-DNO_COMMITTED_ONLY`). So it is now sent only what is committed. It needs no more, since it is promoted without catching up.
+
+The second rule takes the two silences for mutual. If the partner heard the node all along, and was not heard, it sends no challenge. A loss then takes a snapshot of under 2 s, in which
+that cut heals and another begins. The first rule believes the challenger's own log, so it fails if that was restored too, or its node was given up since. To wait in those cases is
+to wait after every reboot beside a dead node, which left two reboots in turn stuck for good. docs/promises.md lists both.
+
+Stalls of over 2 s, with under 2 s between them, still keep a node out of the shards in which a dead partner has its vote.
+
 ## What is left
 
 These look, to the nodes in reach, exactly like something after which a majority must serve.

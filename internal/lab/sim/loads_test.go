@@ -155,8 +155,12 @@ func TestLoadsOfOneShardOverlapOnlyIfTheirKeysLieApart(t *testing.T) {
 		return w.now - began
 	}
 	sound, some := func() bool { return false }, func() bool { return w.chance(20) }
-	apart := loadAll(func(load, row int64) int64 { return load*rows + row }, sound)
-	interwoven := loadAll(func(load, row int64) int64 { return 1000 + row*loads + load }, sound)
+	var apart, interwoven time.Duration
+	for round := range int64(4) { // One round has only a few syncs, each of a random length.
+		base := 100_000 * round
+		apart += loadAll(func(load, row int64) int64 { return base + load*rows + row }, sound)
+		interwoven += loadAll(func(load, row int64) int64 { return base + 1000 + row*loads + load }, sound)
+	}
 	if apart > interwoven*2/3 {
 		t.Errorf("loads that lie apart took %v, and others %v", apart, interwoven)
 	}

@@ -60,8 +60,6 @@ type machine struct {
 	wallError    time.Duration
 	// stranded, unless 0, is a shard of whose log the machine hears nothing, or everyShard.
 	stranded api.ShardID
-	// hearsCatalog lets the catalog's answers through to a stranded machine, which otherwise misses those too.
-	hearsCatalog bool
 	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
 	parted api.ShardID
 	// astray says that its disk is of a history that the others have been rolled back from, and may have left.
@@ -215,7 +213,8 @@ func (m *machine) start(run uint64) {
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: timedEngine{d.engine, p}, Open: p.open, Network: p, Log: m.logger(),
-		Restart: p.restartUnproven, CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
+		Restart: p.restartUnproven, RolledBack: func(api.NodeID) { p.restartUnproven() },
+		CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
 		Behind:   func() float64 { return m.behind },
 		CPUShare: func() float64 { return m.cpuShare },
 		Origin:   d.origin, StoreOrigin: func(origin fingerprint.Origin) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -114,13 +115,26 @@ func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
 		w.sleep(time.Second)
 		first.crash(true)
 		first.disk, first.stranded = old, w.view.TableNamed(orders).Ranges[0].Shard
-		first.hearsCatalog = true // Until the catalog has answered it, its reboot is not over, and the two would not be in turn.
 		first.boot()
 		w.sleep(3 * time.Second)
 		second.reboot()
 		first.stranded = 0
 		w.sleep(time.Second)
 		w.serves("after the second reboot")
+	}
+}
+
+func TestTwoRebootsInQuickTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	for seed, gap := range []time.Duration{250, 500, 1000, 1500, 2000} {
+		w, _ := worldWithTables(t, uint64(seed), 3)
+		w.machines[2].crash(true)
+		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+		w.machines[0].reboot()
+		w.sleep(gap * time.Millisecond)
+		w.machines[1].reboot()
+		w.sleep(time.Second)
+		w.serves(fmt.Sprintf("after two reboots, %d ms apart", gap))
 	}
 }
 

@@ -331,7 +331,7 @@ func (m *machine) withoutNews(data []byte) []byte {
 	}
 	return m.without(data, func(e *wire.Envelope) bool {
 		news := e.GetRequest().GetCatalog() != nil || e.GetReply().GetCatalog() != nil
-		return e.ToShard == 0 && news && !m.hearsCatalog || e.ToShard == m.stranded && e.GetRaft() != nil
+		return e.ToShard == 0 && news || e.ToShard == m.stranded && e.GetRaft() != nil
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
 )
 
 // The leader shows the resumed machine that it was rolled back, and dies before it can send it the write again.
@@ -64,6 +66,64 @@ func TestAMachineWhoseMemoryWasRolledBackWaitsForAPartnerThatIsSlowToAnswer(t *t
 	mend()
 	if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, leader, resumed, behind) {
 		w.fail("the shard does not serve again")
+	}
+}
+
+// The partner that is as far behind was demoted, so the reboot never asked it. The witness's frames are slow.
+func TestASnapshotFromBeforeARebootIsNoticed(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 3)
+	witness := w.truths[id].leader().machine
+	others := w.othersThan(witness)
+	resumed, behind := others[0], others[1]
+	resume := snapshotWithMemory(resumed)
+	mend := w.cutOffTogether([]*machine{behind})
+	w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+	resumed.reboot()
+	w.sleep(3 * time.Second)
+	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+		t.Fatal(err)
+	}
+	resume()
+	w.sleep(2 * time.Second)
+	resumed.boot()
+	mend()
+	for range 10 {
+		const delay = 300 * time.Millisecond
+		for _, m := range others {
+			witness.links[m.number].busyUntil, m.links[witness.number].busyUntil = w.now+delay, w.now+delay
+		}
+		if w.sleep(delay); w.truths[id].leader() != nil && w.truths[id].leader().machine == behind {
+			w.fail("the pair serves without the write")
+		}
+	}
+	w.serves("once the witness is heard")
+}
+
+// One of three is dead, and a second keeps standing still. A challenge that waited for the dead one would last until the next stall.
+func TestStallsBesideADeadNodeStopOnlyTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stall   time.Duration
+		planned bool
+	}{
+		"long ones, once it is demoted":           {2500 * time.Millisecond, false},
+		"brief ones, while it still has its vote": {1100 * time.Millisecond, true},
+	} {
+		for turn := range 2 {
+			w, _ := worldWithOneShard(t, 3)
+			if c.planned {
+				w.machines[2].stopAndWait()
+			} else {
+				switchOff(w.machines[2])
+			}
+			w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+			for range 3 {
+				w.machines[turn].process.freeze(c.stall)
+				w.sleep(c.stall)
+				w.allCommit(time.Second, "after stalls: "+name)
+			}
+		}
 	}
 }
 

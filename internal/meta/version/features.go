@@ -134,4 +134,7 @@ const (
 )
 
 // The features of format 7.
-const ()
+const (
+	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
+	RankedIncarnations Feature = Format7
+)

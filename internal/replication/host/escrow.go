@@ -169,6 +169,8 @@ func (c *control) endClaimIfDue() {
 		c.Log().Info("too few nodes vouch for this disk, so the node starts again, and its replicas ask the others")
 		d.claim, c.meta.Ticket = nil, nil
 		c.meta.Incarnation, c.meta.KeysConfirmed = c.host.cfg.Run, false
+		c.meta.Rank = c.host.rollbacks.HighestRank()
+		c.rankIncarnation(c.View())
 		c.storeMeta(c.host.cfg.Restart)
 	}
 }
@@ -209,9 +211,11 @@ func (c *control) notePlannedStop(node api.NodeID, peer liveness.Peer) bool {
 // withoutReplicasTalk keeps the replicas of an unproven disk out of their groups, as if the process still hung. They
 // are left the calls of other shards and the replies to those, which they treat as any follower does that is behind.
 func withoutReplicasTalk(envelopes []*wire.Envelope) []*wire.Envelope {
-	return slices.DeleteFunc(envelopes, func(e *wire.Envelope) bool {
-		return e.ToShard != 0 && e.GetRequest() == nil && e.GetReply() == nil
-	})
+	return slices.DeleteFunc(envelopes, isReplicasTalk)
+}
+
+func isReplicasTalk(e *wire.Envelope) bool {
+	return e.ToShard != 0 && e.GetRequest() == nil && e.GetReply() == nil
 }
 
 // forgetOutlivedEscrows takes the view that is about to replace the node's. A node that has begun another incarnation

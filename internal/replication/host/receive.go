@@ -180,7 +180,7 @@ func (h *Host) Attest(ask *api.AttestRequest) *api.Attestation {
 	switch {
 	case h.Origin() == fingerprint.Copied, h.control.escrows.unproven.Load(), h.rollbacks.noticed.Load():
 		return nil
-	case heeded != nil && !heeded[ask.Leader], h.View().Node(ask.Leader) == nil, !h.heeds(ask.Leader):
+	case heeded != nil && !heeded[ask.Leader], h.View().Node(ask.Leader) == nil, !h.heedsFor(ask.Leader, ask.Replica):
 		return nil
 	}
 	attestation := h.terms.Attest(ask.Replica)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/replication/rollback"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -16,16 +17,36 @@ type rollbacks struct {
 	*rollback.Detector
 	// noticed cuts this run off from its peers for good.
 	noticed atomic.Bool
+	// sharers are the nodes that share a shard with this one, in order. They and settled belong to the control lane.
+	sharers []api.NodeID
+	// settled says that this run has once had no challenge open with any of them that was up.
+	settled bool
 }
 
 // detectRollbacks takes what the last run has stored, once this run's incarnation is settled.
 func (c *control) detectRollbacks(found *wire.NodeMeta) {
 	cfg := &c.host.cfg
-	c.host.rollbacks.Detector = rollback.New(rollback.Config{Incarnation: c.meta.Incarnation, Run: cfg.Run, Start: cfg.Logs.FoundEnd()})
+	if c.meta.Rank = found.Rank; c.meta.Incarnation != found.Incarnation {
+		c.rankIncarnation(cfg.View)
+	}
+	c.host.rollbacks.Detector = rollback.New(rollback.Config{Incarnation: c.meta.Incarnation, Rank: c.meta.Rank, Run: cfg.Run, Start: cfg.Logs.FoundEnd()})
 	c.meta.Heard = found.Heard
 	for _, heard := range found.Heard {
 		c.host.rollbacks.Recall(heard.Node, rollback.Record{Heard: heard.Stamp, Taken: heard.Taken})
 	}
+}
+
+// rankIncarnation follows the beginning of a new one.
+func (c *control) rankIncarnation(saved *topology.View) {
+	if c.meta.Rank != 0 || version.Has(saved.Format, version.RankedIncarnations) {
+		c.meta.Rank = rollback.NextRank(c.meta.Rank, c.host.cfg.Clock.Wall())
+	}
+}
+
+// watchSharers takes the nodes that share a shard with this one, in any order.
+func (r *rollbacks) watchSharers(nodes []api.NodeID) {
+	r.sharers = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	r.Watch(r.sharers)
 }
 
 // storeStamps stores what has been heard of each node that is or was a partner, so that it outlasts this process.
@@ -57,7 +78,7 @@ func (c *control) storeStamps(done func()) {
 
 // partners leaves out those that count as lost, since no shard waits for them.
 func (c *control) partners(yield func(api.NodeID) bool) {
-	for node := range c.monitor.Peers {
+	for _, node := range c.host.rollbacks.sharers {
 		if n := c.View().Node(node); n.GetGivenUp() || n.GetState() == api.Node_REPLACED {
 			continue
 		}
@@ -67,7 +88,18 @@ func (c *control) partners(yield func(api.NodeID) bool) {
 	}
 }
 
-func (c *control) meetChallenges() { c.host.rollbacks.MeetChallenges(c.partners, c.Now()) }
+func (c *control) meetChallenges() {
+	r := &c.host.rollbacks
+	if r.MeetChallenges(c.partners, c.Now()); r.settled {
+		return
+	}
+	for node := range c.partners {
+		if !c.Peer(node).Down && !r.Settled(node, c.Now()) {
+			return
+		}
+	}
+	r.settled = true
+}
 
 // checkStamps returns the envelopes of a frame that its stamps allow. If they show that this machine was rolled back,
 // the node starts again as after a reboot.
@@ -80,10 +112,23 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 	if verdict == rollback.Heed {
 		return frame.Envelopes
 	}
-	return withoutReplicasTalk(frame.Envelopes)
+	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool { return isReplicasTalk(e) && !h.allows(verdict, e.ToShard) })
 }
 
-func (h *Host) heeds(node api.NodeID) bool { return h.rollbacks.Heeds(node, h.cfg.Clock.Now()) }
+func (h *Host) allows(verdict rollback.Verdict, shard api.ShardID) bool {
+	return verdict == rollback.Heed || verdict == rollback.HeedIfNeeded && h.terms.Needed(shard)
+}
+
+// heeds reports whether the next message of a node's replica of a shard would be let through.
+func (h *Host) heeds(node api.NodeID, shard api.ShardID) bool {
+	return h.allows(h.rollbacks.Expect(node, h.cfg.Clock.Now()), shard)
+}
+
+// heedsFor is heeds for the shard of one of this node's replicas.
+func (h *Host) heedsFor(node api.NodeID, own api.ReplicaID) bool {
+	verdict := h.rollbacks.Expect(node, h.cfg.Clock.Now())
+	return verdict == rollback.Heed || h.allows(verdict, h.terms.ShardOf(own))
+}
 
 // doubtsLeader reports whether a round is a third node's check of a leader that may have been rolled back. The answer would
 // make a majority with that leader, as if this node had heeded it. A caller of the last release names no leader.
@@ -93,7 +138,7 @@ func (h *Host) doubtsLeader(e *wire.Envelope) bool {
 		return false
 	}
 	return !slices.ContainsFunc(h.View().Shard(e.ToShard).GetMembers(), func(m *api.Member) bool {
-		return m.Replica == leader && h.heeds(m.Node)
+		return m.Replica == leader && h.heeds(m.Node, e.ToShard)
 	})
 }
 
@@ -102,6 +147,10 @@ func (h *Host) noteRollback(shownBy api.NodeID) {
 	if !known {
 		h.cfg.Marker.Forget()
 		h.cfg.Log.Warn("this machine has been rolled back to a snapshot, so the node starts again, and its replicas ask the others", "shown_by", shownBy)
-		h.control.lane.Post(h.cfg.Restart)
+		c := h.control
+		c.lane.Post(func() {
+			c.meta.Rank = max(c.meta.Rank, h.rollbacks.HighestRank()) // The next incarnation must outrank all that the peer has heard.
+			c.storeMeta(func() { h.cfg.RolledBack(shownBy) })
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -40,4 +41,40 @@ func TestALeaderThatMayHaveBeenResumedIsConfirmedToNoThirdNode(t *testing.T) {
 	confirms(false, "after a frame that meets only the old challenge")
 	meetChallenge()
 	confirms(true, "once it has met the new challenge")
+}
+
+// A rolling restart goes on once no node is rejoining. The next stop needs this node in its majorities.
+func TestANodeIsRejoiningUntilItsFirstChallengesAreMet(t *testing.T) {
+	s := newSite(t)
+	s.now++
+	peers := map[api.NodeID]*rollback.Detector{}
+	exchange := func() {
+		for id, peer := range peers {
+			peer.Take(1, s.rollbacks.Append(nil, id), s.now)
+			peer.MeetChallenges(slices.Values([]api.NodeID{}), s.now)
+			s.check(s.Receive(id, wire.Encode(&wire.Frame{Stamps: peer.Append(nil, 1)})))
+		}
+		s.control.meetChallenges()
+	}
+	for _, id := range []api.NodeID{2, 3} {
+		if exchange(); s.control.Rejoining() == 0 {
+			t.Errorf("it is not rejoining before it has heard node %d", id)
+		}
+		peers[id] = rollback.New(rollback.Config{Incarnation: uint64(id), Run: uint64(id)})
+		peers[id].Watch([]api.NodeID{1})
+		exchange()
+	}
+	if exchange(); s.control.Rejoining() != 0 {
+		t.Error("it is still rejoining")
+	}
+}
+
+// The catalog's nodes keep dialling such a founder, which is usually switched off.
+func TestNoChallengeWaitsForAFounderThatHoldsNothing(t *testing.T) {
+	s := newSite(t)
+	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1, Replica: 4}, {Node: 2, Replica: 5}}}
+	s.control.SetView(s.View().Apply(&api.Delta{Version: 2, Shards: []*api.Shard{catalog}, Nodes: []*api.Node{{Id: 9, Founder: true}}}))
+	if dialled, awaited := slices.Sorted(maps.Keys(maps.Collect(s.control.monitor.Peers))), slices.Sorted(s.control.partners); !slices.Contains(dialled, 9) || slices.Contains(awaited, 9) {
+		t.Errorf("the node dials %v, and waits for %v", dialled, awaited)
+	}
 }

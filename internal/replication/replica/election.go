@@ -423,7 +423,7 @@ func (r *replica) campaign() {
 // needsChallengedVoter reports whether this replica has a majority only with a voter whose node is up, and not heeded yet.
 func (r *replica) needsChallengedVoter() bool {
 	up := func(id api.ReplicaID) bool { return !r.set.Peer(r.nodeOf(id)).Down }
-	heeded := func(id api.ReplicaID) bool { return id == r.id || up(id) && r.set.Heeds(r.nodeOf(id)) }
+	heeded := func(id api.ReplicaID) bool { return id == r.id || up(id) && r.set.Heeds(r.nodeOf(id), r.shard) }
 	group := r.applied.Group
 	return r.set.Heeds != nil && group.IsMajority(r.voters(), up) && !group.IsMajority(r.voters(), heeded)
 }

@@ -74,7 +74,7 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 	if r.term == nil || r.term.prepare(&out.message) {
 		r.send(node, out.raftEnvelope())
 	}
-	for _, w := range out.message.Entries {
+	for _, w := range out.entries[:len(m.Entries)] {
 		w.Data = nil
 	}
 }

@@ -68,7 +68,7 @@ func (t *term) renewProviso(now time.Duration) {
 	}
 	for _, v := range r.voters() {
 		suffices := v.Replica != r.id && t.majority(func(id api.ReplicaID) bool { return id == r.id || id == v.Replica })
-		if !suffices || !t.clocks.Steady(v.Node, now) || t.follower(v.Replica).confirmed == 0 || r.set.Heeds != nil && !r.set.Heeds(v.Node) {
+		if !suffices || !t.clocks.Steady(v.Node, now) || t.follower(v.Replica).confirmed == 0 || r.set.Heeds != nil && !r.set.Heeds(v.Node, r.shard) {
 			continue
 		}
 		last, present := t.clocks.Expect(v.Node, now)

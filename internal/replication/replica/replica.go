@@ -45,6 +45,8 @@ type replica struct {
 
 	term      *term // nil unless it leads
 	published published
+	// needed is what publishNeeded has last published.
+	needed bool
 	parts
 	rejoining
 	rest

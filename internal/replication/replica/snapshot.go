@@ -141,6 +141,7 @@ func (in incoming) install(arrived *raftpb.Snapshot) {
 	r.unsaved = false
 	r.dismissAll() // Their reader goes with the old state.
 	r.load()
+	r.publishNeeded()
 	r.logger.Info("installed a snapshot")
 	r.set.Counters.SnapshotsInstalled.Add(1)
 	failpoint.Hit("snapshot-installed")

@@ -31,7 +31,9 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	if len(m.Entries) > 0 {
 		invariant.Check(m.Entries[0].GetIndex() > r.applied.Index, "an applied entry is never overwritten")
 		r.rejoin.Logging()
-		r.log.Append(m.Entries)
+		if r.log.Append(m.Entries); slices.ContainsFunc(m.Entries, isGroupChange) {
+			r.publishNeeded()
+		}
 	}
 	if r.rejoin.Phase() == rejoin.CatchingUp {
 		r.rejoin.Advance()

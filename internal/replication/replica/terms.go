@@ -16,11 +16,14 @@ type Terms struct {
 	byReplica map[api.ReplicaID]*published
 	// ofCatalog is the node's last replica of the catalog that has published anything.
 	ofCatalog api.ReplicaID
+	// needed has the shards in which every majority has this node's replica: see needed.go.
+	needed map[api.ShardID]struct{}
 }
 
 // published belongs to one replica, and is guarded by the lock of its Terms.
 type published struct {
 	term, vectorHash uint64
+	shard            api.ShardID
 }
 
 // Answer turns a round's question into the answer of some run of a node, and reports whether it has one.
@@ -64,7 +67,18 @@ func (ts *Terms) AnswerInPlace(e *wire.Envelope) bool {
 	return true
 }
 
+// ShardOf returns the shard of a replica that takes part in Raft, or else 0.
+func (ts *Terms) ShardOf(id api.ReplicaID) api.ShardID {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if p := ts.byReplica[id]; p != nil {
+		return p.shard
+	}
+	return 0
+}
+
 func (r *replica) publishTerm() {
+	r.publishNeeded()
 	ts := r.set.Terms
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -76,7 +90,7 @@ func (r *replica) publishTerm() {
 		ts.byReplica = map[api.ReplicaID]*published{}
 	}
 	r.published.term, _, _ = r.log.HardState()
-	r.published.vectorHash = r.rejoin.Hash()
+	r.published.vectorHash, r.published.shard = r.rejoin.Hash(), r.shard
 	if ts.byReplica[r.id] = &r.published; r.shard == api.CatalogShard {
 		ts.ofCatalog = r.id
 	}

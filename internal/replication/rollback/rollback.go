@@ -11,9 +11,12 @@
 // so no other run can have synced more of it than this one found at its start. A resumed run may have synced on before it
 // ended, so the counts are stored as well, and the next run goes on from them.
 //
+// The machine may have begun another incarnation as well, as at a reboot. Logs cannot order those, since a restored disk begins
+// one too. So each has a rank: see rank.go.
+//
 // The resumed machine must not get to work with a peer that is as far behind before a better one has spoken: see challenge.go.
 //
-// model/rollback.pml and rollback_challenge.pml check the rules, and journal/recovery/resumed-memory.md says what they cannot notice.
+// model/rollback*.pml check the rules, and journal/recovery/resumed-memory.md says what they cannot notice.
 package rollback
 
 import (
@@ -27,9 +30,12 @@ import (
 
 const (
 	stampBytes = 40
-	// Bytes is the size of what Append adds: a stamp, an echo, the run and position that is highest but for the echo's,
-	// the sender's challenge, and the receiver's challenge that it has last met.
-	Bytes = 2*stampBytes + 12 + 4 + 4
+	// format6Bytes is a stamp, an echo, the run and position that is highest but for the echo's,
+	// the sender's challenge, and the receiver's challenge that it has last met. Version 0.2.0 sends and reads no more.
+	format6Bytes = 2*stampBytes + 12 + 4 + 4
+	// Bytes is the size of what Append adds: that, the ranks of the stamp and the echo, the sender's last challenge
+	// after a long silence, and the receiver's challenge that it has last seen.
+	Bytes = format6Bytes + 8 + 8 + 4 + 4
 )
 
 // stamp is how far one run had got. It has only the low halves of the random ids, since every frame carries it.
@@ -58,6 +64,8 @@ func readStamp(b []byte) stamp {
 // Config describes one run of a node.
 type Config struct {
 	Incarnation, Run uint64
+	// Rank is the incarnation's, or 0 if that began before data format 7.
+	Rank uint64
 	// Start is where the log ended when the run began.
 	Start uint64
 }
@@ -69,6 +77,11 @@ type Detector struct {
 	peers                sync.Map // api.NodeID to *peer
 	// challenged is set while some challenge may be unmet.
 	challenged atomic.Bool
+	// outrankedBy is the highest rank of another incarnation that has shown a rollback.
+	outrankedBy atomic.Uint64
+	// ran is for how long the node has run until tickedAt, without its stalls.
+	ran      atomic.Int64
+	tickedAt time.Duration
 }
 
 type peer struct {
@@ -78,6 +91,7 @@ type peer struct {
 	// heard is the highest stamp of the run that spoke last. That run may be the one that was rolled back, so
 	// other keeps the highest of the incarnation's other runs.
 	heard, other stamp
+	ranks        ranks
 }
 
 // New returns the detector of a run that has heard nobody.
@@ -94,49 +108,82 @@ func (d *Detector) Append(b []byte, to api.NodeID) []byte {
 	le := binary.LittleEndian
 	b = le.AppendUint64(p.heard.append(d.stampFor(p).append(b)), p.other.position)
 	b = le.AppendUint32(b, p.other.run)
-	return le.AppendUint32(le.AppendUint32(b, d.challengeFor(p)), p.met)
+	b = le.AppendUint32(le.AppendUint32(b, d.challengeAfter(p, p.silences)), p.met)
+	b = le.AppendUint64(le.AppendUint64(b, d.cfg.Rank), p.ranks.echoed)
+	return le.AppendUint32(le.AppendUint32(b, d.challengeAfter(p, p.longSilences)), p.asked.number)
+}
+
+// trailer is what Append has added, as its receiver reads it.
+type trailer struct {
+	stamp, echo, other stamp
+	rank, echoRank     uint64
+	// The first two are the sender's challenges, and the others the receiver's.
+	challenge, longChallenge, seen, met uint32
+}
+
+func readTrailer(b []byte) trailer {
+	le, rest := binary.LittleEndian, b[2*stampBytes:]
+	t := trailer{
+		stamp: readStamp(b), echo: readStamp(b[stampBytes:]), other: stamp{position: le.Uint64(rest), run: le.Uint32(rest[8:])},
+		challenge: le.Uint32(rest[12:]), met: le.Uint32(rest[16:]),
+	}
+	if t.longChallenge, t.seen = t.challenge, t.met; len(b) >= Bytes {
+		rest = b[format6Bytes:]
+		t.rank, t.echoRank, t.longChallenge, t.seen = le.Uint64(rest), le.Uint64(rest[8:]), le.Uint32(rest[16:]), le.Uint32(rest[20:])
+	}
+	return t
 }
 
 // Verdict is what a frame's stamps show.
 type Verdict int
 
 const (
+	// Hold means that the sender's replicas must not be heeded. It has yet to answer a challenge, or has had a later incarnation.
+	Hold Verdict = iota
+	// HeedIfNeeded means that the sender has seen the challenge, and so all that this node knows of it, but still waits for
+	// some partner. It may be heeded in those shards which can have done nothing without this node.
+	HeedIfNeeded
 	// Heed means that nothing speaks against the frame.
-	Heed Verdict = iota
-	// Hold means that the sender has yet to meet a challenge, so its replicas must not be heeded.
-	Hold
+	Heed
 	// RolledBack means that this machine has been rolled back.
 	RolledBack
 )
 
 // Take is given what a peer has appended to a frame.
 func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
-	p, le := d.peer(from), binary.LittleEndian
+	p := d.peer(from)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(b) < Bytes {
+	if len(b) < format6Bytes {
 		p.echoed = d.takenInAll.Load() // The peer runs an earlier release, and has no better answer.
-		p.heededUntil = now + SilenceBeforeChallenge
+		d.noteFrame(p, now)
+		p.verdict = Heed
 		return Heed
 	}
-	own, echo, rest := d.stampFor(p), readStamp(b[stampBytes:]), b[2*stampBytes:]
-	other := stamp{position: le.Uint64(rest), run: le.Uint32(rest[8:])}
-	if d.isBehind(own, echo, other) {
+	own, t := d.stampFor(p), readTrailer(b)
+	if d.isBehind(own, &t) {
 		return RolledBack
+	}
+	if admitted := p.ranks.admit(t.rank, t.stamp.incarnation == p.heard.incarnation); !admitted {
+		return Hold
 	}
 	p.taken++
 	takenInAll := d.takenInAll.Add(1)
-	p.hear(readStamp(b))
-	if echo.run == own.run {
-		p.echoed = max(p.echoed, echo.takenInAll)
+	p.hear(t.stamp)
+	if t.echo.run == own.run {
+		p.echoed = max(p.echoed, t.echo.takenInAll)
 	}
-	d.noteChallenge(p, le.Uint32(rest[12:]), takenInAll, now)
-	if p.noteFrame(now); p.watched && le.Uint32(rest[16:]) != d.challengeFor(p) {
-		p.heededUntil = 0
-		return Hold
+	d.noteChallenges(p, &t, takenInAll, now)
+	d.noteFrame(p, now)
+	switch challenge := d.challengeAfter(p, p.silences); {
+	case !p.watched, t.met == challenge:
+		p.verdict = Heed
+	case t.seen == challenge:
+		p.verdict = HeedIfNeeded
+	default:
+		p.verdict = Hold
 	}
-	p.heededUntil = p.heardAt + SilenceBeforeChallenge
-	return Heed
+	return p.verdict
 }
 
 // Record is what the node's next run should Recall of a peer.
@@ -150,7 +197,11 @@ func (d *Detector) Record(of api.NodeID) Record {
 	p := d.peer(of)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return Record{p.heard.append(nil), p.taken}
+	heard := p.heard.append(nil)
+	for _, rank := range p.ranks.heard {
+		heard = binary.LittleEndian.AppendUint64(heard, rank)
+	}
+	return Record{heard, p.taken}
 }
 
 // Stored says that a record is durable. From then on, the node must always have one of that peer on its disk.
@@ -169,22 +220,31 @@ func (d *Detector) Recall(of api.NodeID, r Record) {
 	if p.taken, p.stored = r.Taken, r.Taken; len(r.Heard) >= stampBytes {
 		p.hear(readStamp(r.Heard))
 	}
+	for at := stampBytes; at+8 <= len(r.Heard); at += 8 {
+		p.ranks.add(binary.LittleEndian.Uint64(r.Heard[at:]))
+	}
 }
 
 func (d *Detector) stampFor(p *peer) stamp {
 	return stamp{uint32(d.cfg.Incarnation), uint32(d.cfg.Run), d.position.Load(), p.taken, d.takenInAll.Load(), p.stored}
 }
 
-func (d *Detector) isBehind(own, echo, other stamp) bool {
-	switch {
+func (d *Detector) isBehind(own stamp, t *trailer) bool {
+	switch echo, other := t.echo, t.other; {
 	case echo.incarnation != own.incarnation:
-		return false // Crash vectors order incarnations (package rejoin).
+		if !outranks(t.echoRank, d.cfg.Rank) {
+			return false
+		}
+		// Two peers may race here. If the lower rank is left, the node starts again twice.
+		d.outrankedBy.Store(max(d.outrankedBy.Load(), t.echoRank))
+		return true
 	case echo.stored > own.stored, other.run != own.run && other.position > d.cfg.Start:
 		return true
 	case echo.run != own.run:
 		return echo.position > d.cfg.Start
+	default:
+		return echo.taken > own.taken || echo.takenInAll > own.takenInAll || echo.position > own.position
 	}
-	return echo.taken > own.taken || echo.takenInAll > own.takenInAll || echo.position > own.position
 }
 
 func (p *peer) hear(s stamp) {

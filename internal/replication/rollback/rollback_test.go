@@ -16,7 +16,7 @@ func (d *Detector) snapshot() *Detector {
 	c.takenInAll.Store(d.takenInAll.Load())
 	for id, p := range d.peers.Range {
 		p := p.(*peer)
-		c.peers.Store(id, &peer{taken: p.taken, stored: p.stored, challenges: p.challenges, heard: p.heard, other: p.other})
+		c.peers.Store(id, &peer{taken: p.taken, stored: p.stored, challenges: p.challenges, heard: p.heard, other: p.other, ranks: ranks{slices.Clone(p.ranks.heard), p.ranks.echoed}})
 	}
 	return c
 }
@@ -27,7 +27,7 @@ type nodes [3]*Detector
 func newNodes() (n *nodes) {
 	n = new(nodes)
 	for i := range n {
-		n[i] = New(Config{Incarnation: uint64(i + 1), Run: uint64(i + 1)})
+		n[i] = New(Config{Incarnation: uint64(i + 1), Rank: 1, Run: uint64(i + 1)})
 		n.sync(api.NodeID(i))
 	}
 	return n
@@ -48,8 +48,17 @@ func (n *nodes) store(id api.NodeID) {
 }
 
 func (n *nodes) restart(id api.NodeID, run uint64) {
+	n.begin(id, Config{Incarnation: n[id].cfg.Incarnation, Rank: n[id].cfg.Rank, Run: run})
+}
+
+func (n *nodes) reboot(id api.NodeID, run uint64) {
+	n.begin(id, Config{Incarnation: run, Rank: NextRank(n[id].HighestRank(), time.Time{}), Run: run})
+}
+
+func (n *nodes) begin(id api.NodeID, cfg Config) {
 	old := n[id]
-	n[id] = New(Config{Incarnation: old.cfg.Incarnation, Run: run, Start: old.position.Load()})
+	cfg.Start = old.position.Load()
+	n[id] = New(cfg)
 	n[id].Advance(old.position.Load() + 1)
 	for other := range api.NodeID(len(n)) {
 		n[id].Recall(other, Record{old.Record(other).Heard, old.peer(other).stored})
@@ -78,6 +87,20 @@ func TestARollbackIsNoticed(t *testing.T) {
 		"if a later run is lost, by the next process": {
 			func(n *nodes) { n.restart(0, 7); n.send(0, 1) },
 			func(n *nodes) { n.send(0, 1); n.restart(0, 8) },
+		},
+		"if a later incarnation is lost": {func(n *nodes) { n.reboot(0, 7); n.send(0, 1) }, countOn},
+		"if a later incarnation is lost, by a peer that restarted": {
+			func(n *nodes) { n.reboot(0, 7); n.send(0, 1) },
+			func(n *nodes) { n.restart(1, 8); countOn(n) },
+		},
+		"if many incarnations are lost, by a peer that restarted": {
+			func(n *nodes) {
+				for run := range uint64(2 * keptRanks) {
+					n.reboot(0, 10+run)
+					n.send(0, 1)
+				}
+			},
+			func(n *nodes) { n.restart(1, 8); countOn(n) },
 		},
 		"by a peer that restarted": {acknowledge, func(n *nodes) { n.restart(1, 7); countOn(n) }},
 	} {
@@ -117,6 +140,18 @@ func TestDelaysLossesAndRestartsRaiseNoAlarm(t *testing.T) {
 	}
 }
 
+func TestALateFrameOfAnEarlierIncarnationRaisesNoAlarm(t *testing.T) {
+	n := newNodes()
+	n.send(0, 1)
+	n.reboot(0, 7)
+	late, lateEcho := n[0].Append(nil, 1), n[1].Append(nil, 0)
+	n.reboot(0, 8)
+	n.send(0, 1)
+	if n[1].Take(0, late, 0) != Hold || n[0].Take(1, lateEcho, 0) != Heed || n.verdict(1, 0, 0) != Heed || n.verdict(0, 1, 0) != Heed {
+		t.Error("the late frame counts, or the present incarnation does not")
+	}
+}
+
 func TestAfterASilenceANodeIsHeededOnceItsPartnersHaveAnswered(t *testing.T) {
 	n, now := newNodes(), time.Second
 	if n.verdict(0, 1, now) != Heed {
@@ -151,6 +186,76 @@ func TestAfterASilenceANodeIsHeededOnceItsPartnersHaveAnswered(t *testing.T) {
 	for due := now + Patience; now <= due; now += Patience / 4 {
 		if got := heeded(); got != (now == due) {
 			t.Fatalf("beside a dead partner, %v before its patience ends: heeded is %v", due-now, got)
+		}
+	}
+}
+
+// Its clock is behind, so it takes a rank that it has had before.
+func TestARestoredDiskStartsAgainOnlyOnce(t *testing.T) {
+	n := newNodes()
+	backup := n[0].snapshot()
+	for run := range uint64(3) {
+		n.reboot(0, 10+run)
+		n.send(0, 1)
+	}
+	n[0] = backup
+	if n.reboot(0, 20); n.verdict(0, 1, 0) != Hold || n.send(1, 0) {
+		t.Fatal("an incarnation of too low a rank is heeded")
+	}
+	if n.reboot(0, 21); n.verdict(0, 1, 0) != Heed || !n.send(1, 0) {
+		t.Error("the next one is not")
+	}
+}
+
+// Node 2 never answers. Node 0 stands still for a while, and is challenged by node 1.
+func TestOnlyABriefSilenceDoesWithoutAPartnerThatHadLapsed(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for _, c := range []struct {
+		deadFor, silence, waits time.Duration
+	}{
+		{lapse, Patience - 2*tick, 0},
+		{lapse, Patience, Patience},
+		{0, Patience - 2*tick, Patience}, // The stall does not count towards the lapse.
+	} {
+		n, now := newNodes(), time.Duration(0)
+		n[1].Watch([]api.NodeID{0})
+		exchange := func() Verdict {
+			n.verdict(0, 1, now)
+			n.verdict(1, 0, now)
+			n.verdict(0, 1, now)
+			n.verdict(1, 0, now)
+			n[0].MeetChallenges(slices.Values([]api.NodeID{1, 2}), now)
+			return n.verdict(0, 1, now)
+		}
+		for now < Patience+tick+c.deadFor {
+			if now += tick; now <= Patience+tick {
+				n.verdict(0, 2, now)
+				n.verdict(2, 0, now)
+			}
+			exchange()
+		}
+		now += c.silence
+		began := now
+		for ; exchange() == HeedIfNeeded; now += tick {
+		}
+		if verdict := exchange(); verdict != Heed || now-began != c.waits {
+			t.Errorf("%+v: the verdict is %d after %v", c, verdict, now-began)
+		}
+	}
+}
+
+// Version 0.2.0 reads and sends only the first part of the stamps.
+func TestEveryChallengeOfTheLastReleaseIsALongOne(t *testing.T) {
+	n, now := newNodes(), time.Hour
+	n[1].Watch([]api.NodeID{0})
+	for began := now; ; now += SilenceBeforeChallenge / 4 {
+		n[0].Take(1, n[1].Append(nil, 0)[:format6Bytes], now)
+		n[0].MeetChallenges(slices.Values([]api.NodeID{1, 2}), now)
+		verdict := n[1].Take(0, n[0].Append(nil, 1)[:format6Bytes], now)
+		if met := now-began >= Patience; verdict != map[bool]Verdict{false: Hold, true: Heed}[met] {
+			t.Fatalf("the verdict is %d after %v", verdict, now-began)
+		} else if met {
+			return
 		}
 	}
 }

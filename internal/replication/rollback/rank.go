@@ -1,0 +1,52 @@
+package rollback
+
+import (
+	"slices"
+	"time"
+)
+
+// Each incarnation takes a rank above the one on its disk. A peer that has heard a later incarnation takes no stamps of an earlier
+// one, and echoes the later rank, which proves a rollback. The node then starts again with a rank above that.
+//
+// A peer's own disk may be of a history that the cluster has abandoned, and have ranks from a time when the node's clock was ahead.
+// So the ranks that it has only stored do not shut out all lower ones, but only themselves and those below them all.
+
+// keptRanks bounds the ranks that are stored of a peer.
+const keptRanks = 8
+
+// NextRank returns the rank of an incarnation that follows one of some rank. Nothing rests on the time of day. It spares a
+// restored disk, which has forgotten its later ranks, from being outranked and starting once more.
+func NextRank(last uint64, now time.Time) uint64 { return max(last+1, uint64(max(now.UnixMilli(), 0))) }
+
+// HighestRank returns the highest rank that the node is known to have had.
+func (d *Detector) HighestRank() uint64 { return max(d.cfg.Rank, d.outrankedBy.Load()) }
+
+// outranks compares two incarnations that differ. Of two with one rank, the one that was heard first stands.
+func outranks(heard, other uint64) bool { return heard != 0 && heard >= other }
+
+// ranks are those of one peer's incarnations.
+type ranks struct {
+	// heard has the highest ones, in rising order.
+	heard []uint64
+	// echoed is the last that this run has admitted, or the highest if it has refused one since.
+	echoed uint64
+}
+
+// admit reports whether a stamp counts. It does if it is of the incarnation that was admitted last.
+func (r *ranks) admit(rank uint64, same bool) bool {
+	if !same && len(r.heard) > 0 && (outranks(r.echoed, rank) || rank < r.heard[0] || slices.Contains(r.heard, rank)) {
+		r.echoed = r.heard[len(r.heard)-1]
+		return false
+	}
+	if r.echoed = rank; !same {
+		r.add(rank)
+	}
+	return true
+}
+
+func (r *ranks) add(rank uint64) {
+	if at, known := slices.BinarySearch(r.heard, rank); !known && rank != 0 {
+		r.heard = slices.Insert(r.heard, at, rank)
+		r.heard = r.heard[max(len(r.heard)-keptRanks, 0):]
+	}
+}

@@ -23,10 +23,6 @@ func floored(t *testing.T, def *api.IndexDefinition) (s *scenario, orders build,
 	return s, orders, ids
 }
 
-func (x build) newest(limit uint32) *call {
-	return x.query(&api.QueryRequest{Descending: true, Limit: limit})
-}
-
 func reversed(ids []string) []string {
 	ids = slices.Clone(ids)
 	slices.Reverse(ids)

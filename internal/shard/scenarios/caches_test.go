@@ -1,0 +1,33 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+func (x build) newest(limit uint32) *call {
+	return x.query(&api.QueryRequest{Descending: true, Limit: limit})
+}
+
+// The merchant is busy before any chunk has come, and the orders that the chunks bring sort after the new ones.
+func TestABusyValuesPageHasTheRowsThatItsBackfillBroughtLate(t *testing.T) {
+	s := begin(t)
+	older := s.neighbours("bob", 3)
+	for i, id := range older {
+		s.open(id, 1000+i).succeeds()
+	}
+	late := s.Hold(sent(chunk))
+	orders := s.startBuild(openOrders())
+	s.Run(time.Second)
+	for i, id := range s.neighbours("ann", 300) {
+		s.open(id, i).succeeds()
+	}
+	s.Run(time.Second)
+	late.Release()
+
+	slices.Reverse(older)
+	orders.finish().newest(3).shows(older...)
+}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -25,11 +24,6 @@ type leases struct {
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
-	// retractedAt has, for each id that a leader took in the place of another, when it first used that.
-	retractedAt map[api.LeaderID]time.Duration
-	floors      []givenFloor
-	// newest is the leader of the highest term.
-	newest floorGiver
 	// joined has, by epoch, the last leader that has joined it and got a lease.
 	joined map[uint64]joining
 	// standing has, by record, the attempts whose changes here have left their marks standing.
@@ -50,35 +44,6 @@ type joining struct {
 	fetch *wire.Fetch
 	// at is the source's LSN when this leader first joined.
 	at api.LSN
-}
-
-type floorGiver interface {
-	IsBelowFloor(key []byte, recordAt int) bool
-}
-
-// givenFloor names its leader by term, or else by id.
-type givenFloor struct {
-	*wire.EntryFloor
-	source api.ShardID
-	term   api.Term
-	leader api.LeaderID
-	at     time.Duration
-}
-
-func (l *leases) noteLeader(id api.LeaderID, term api.Term, now time.Duration) {
-	if l.terms[id] == 0 && slices.Contains(slices.Collect(maps.Values(l.terms)), term) {
-		l.retractedAt[id] = now
-	}
-	l.terms[id] = term
-}
-
-// isBelowFloor reports whether a lease left a removed entry out, and its holder knew that. One for an id that was taken after the floor does not.
-func (l *leases) isBelowFloor(r removal, g grant) bool {
-	return r.distrusted && slices.ContainsFunc(l.floors, func(f givenFloor) bool {
-		stands := f.leader == g.leader || f.leader == 0 && l.retractedAt[g.leader] <= f.at || l.retractedAt[g.leader] < l.retractedAt[f.leader]
-		covers := string(r.entry) >= string(f.Key[:f.SortAt]) && string(r.entry) < string(f.Key)
-		return f.source == r.source && f.at <= r.at && covers && cmp.Or(f.term, l.terms[f.leader]) == g.term && stands
-	})
 }
 
 type grant struct {
@@ -104,9 +69,6 @@ type removal struct {
 	at     time.Duration
 	// inherited has the earlier attempts whose marks would do as well.
 	inherited []*wire.Attempt
-	entry     []byte
-	// distrusted says that the index shard's leader had the entry below a floor at that instant.
-	distrusted bool
 }
 
 func markOf(key []byte, term api.Term, attempt *wire.Attempt) mark {
@@ -230,8 +192,7 @@ func (w *watched) noteCommit(c *wire.Commit) {
 			inherited := slices.DeleteFunc(slices.Clone(t.standing[string(key)]), ended)
 			remove := func() {
 				own := markOf(key, t.term, c.Attempt)
-				distrusted := t.newest != nil && t.newest.IsBelowFloor(e.Key, int(e.RecordAt))
-				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited, e.Key, distrusted})
+				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited})
 			}
 			if e.Invalidates {
 				w.truth.hidden[e.Version] = remove
@@ -305,7 +266,7 @@ func (w *watched) noteDefinition(command []byte) {
 		}
 		for _, r := range x.Ranges {
 			if t := w.process.truths[r.Shard]; t != nil {
-				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil, nil, false})
+				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil})
 			}
 		}
 	}
@@ -330,7 +291,7 @@ func (l *leases) check(id api.ShardID, truths map[api.ShardID]*truth) error {
 			continue
 		}
 		for _, g := range l.granted {
-			if bound := g.source == r.source || slices.Contains(truths[r.source].ancestors, g.source); bound && g.term >= r.term && g.through < r.lsn && r.at < g.until && !l.isBelowFloor(r, g) {
+			if bound := g.source == r.source || slices.Contains(truths[r.source].ancestors, g.source); bound && g.term >= r.term && g.through < r.lsn && r.at < g.until {
 				return fmt.Errorf("at %.6fs: shard %d removed an unmarked entry at LSN %d, under a lease of shard %d in term %d", r.at.Seconds(), r.source, r.lsn, id, g.term)
 			}
 		}

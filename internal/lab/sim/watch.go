@@ -70,7 +70,7 @@ type lastWrite struct {
 }
 
 func newTruth() *truth {
-	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, retractedAt: map[api.LeaderID]time.Duration{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}, hides: map[api.ShardID][]api.LSN{}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}, hides: map[api.ShardID][]api.LSN{}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -120,7 +120,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_INDEX:
 		w.Machine = index.Open(id, space, state, index.Options{
 			HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked,
-			SpanSources: p.spanSources, ManyPairs: p.manyPairs, HeadRows: p.headRows,
+			SpanSources: p.spanSources, ManyPairs: p.manyPairs,
 		})
 	}
 	return w
@@ -315,11 +315,7 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	}
 	w.checkKept()
 	t.leaders[number], t.term = p, max(t.term, number)
-	leader := w.Machine.Lead(watchedTerm{term, w})
-	if number == t.term {
-		t.newest, _ = leader.(floorGiver)
-	}
-	return watchedLeader{leader, w, number}
+	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
 
 func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {
@@ -438,10 +434,6 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		if feed := reply.GetFeed(); feed.GetCurrent() && feed.Through < reached {
 			w.process.fail("shard %d took a stale proof from shard %d: at LSN %d, after %d was committed", w.id, to, feed.Through, reached)
 		}
-		if t := w.process.truths[to]; t != nil && reply.Floor != nil {
-			t.floors = append(t.floors, givenFloor{EntryFloor: reply.Floor.CloneVT(), source: w.id, leader: reply.GetMarkedBy(), at: w.process.now})
-			w.process.stats.Floors++
-		}
 		if marked := terms[reply.GetMarkedBy()]; marked != 0 && marked < term {
 			w.process.fail("shard %d took a deposed leader's answer for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
@@ -498,12 +490,12 @@ type watchedTerm struct {
 
 func (t watchedTerm) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	if fetch := req.GetFetch(); fetch != nil {
-		t.truth.noteLeader(fetch.Leader, t.Number(), t.process.now)
+		t.truth.terms[fetch.Leader] = t.Number()
 	}
 	if fetches := req.GetAggregate().GetFetches(); len(fetches) > 0 {
 		var fetch wire.Fetch
 		wire.MustReread(&fetch, fetches[0])
-		t.truth.noteLeader(fetch.Leader, t.Number(), t.process.now)
+		t.truth.terms[fetch.Leader] = t.Number()
 	}
 	if ask := req.GetCatalog().GetExtendLeases(); ask != nil {
 		term, sent, answer := t.Number(), t.process.now, done
@@ -521,10 +513,6 @@ func (t watchedTerm) CallFor(parent *shard.Request, to api.ShardID, req *wire.Re
 
 func (t watchedTerm) Tell(to shard.Address, req *wire.Request) {
 	t.truth.reached = max(t.truth.reached, req.GetFeed().GetThrough())
-	if req.Floor != nil {
-		t.truth.floors = append(t.truth.floors, givenFloor{EntryFloor: req.Floor.CloneVT(), source: to.Shard, term: t.Number(), at: t.process.now})
-		t.process.stats.Floors++
-	}
 	if !t.process.losingPushes {
 		t.Term.Tell(to, req)
 	}

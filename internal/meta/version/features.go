@@ -93,8 +93,6 @@ const (
 	EarlyGrants Feature = Format6
 	// EngineReports has a heartbeat say that the storage engine is behind.
 	EngineReports Feature = Format6
-	// EntryFloors lets entries far below a busy value's head leave without a mark.
-	EntryFloors Feature = Format6
 	// ErasInBackups tells a backup how many eras each shard has had.
 	ErasInBackups Feature = Format6
 	// ExactWalks records the rows that move, so that following a cursor misses none.

@@ -80,7 +80,6 @@
 //	summary.go       one answer for all the refreshes that bring no news
 //	lease.go         leave marks, and the source leases that promise them
 //	lapse.go, extension.go         telling the next leader how soon those leases run out
-//	floors.go        doing without marks for the entries that an index shard does not trust anyway
 //	invalidate.go    marks that follow their commit, and hiding the change until then
 //	wake.go          having index shards fetch that have stopped refreshing
 //	backfill/        scanning the records for new indexes (with backfills.go)

@@ -77,7 +77,7 @@ func (iv *invalidator) hide(h *hidden) {
 	lsn := h.invalidation.mutation.Version
 	l.locks.Hide(h.guard, lsn)
 	if h.invalidation.feed.invalidating == lsn {
-		iv.unacknowledged = append(iv.unacknowledged, unacknowledged{h, lsn, l.term.Now(), h.invalidation.feed.holder})
+		iv.unacknowledged = append(iv.unacknowledged, unacknowledged{h, lsn, l.term.Now()})
 		return
 	}
 	iv.invalidate(h)
@@ -93,16 +93,14 @@ type unacknowledged struct {
 	*hidden
 	lsn      api.LSN
 	pushedAt time.Duration
-	holder   *holder // as of then
 }
 
 // acknowledged takes an index shard's answer to a push. One that was meant for an
 // earlier leader on this node may name a change that has been lost, and whose LSN another has now.
-func (iv *invalidator) acknowledged(change *wire.Position, floor *wire.EntryFloor) {
+func (iv *invalidator) acknowledged(change *wire.Position) {
 	at := slices.IndexFunc(iv.unacknowledged, func(u unacknowledged) bool { return u.lsn == change.Lsn })
 	if at >= 0 && change.Timeline == iv.leader.timeline {
 		h := iv.unacknowledged[at].hidden
-		h.invalidation.feed.takeFloor(floor, iv.unacknowledged[at].holder)
 		iv.unacknowledged = slices.Delete(iv.unacknowledged, at, at+1)
 		iv.invalidated(h)
 	}

@@ -119,7 +119,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 func (l *leader) Serve(req *shard.Request) {
 	switch {
 	case req.GetInvalidated() != nil:
-		l.invalidator.acknowledged(req.GetInvalidated(), req.Floor)
+		l.invalidator.acknowledged(req.GetInvalidated())
 		req.Reply(nil)
 		return
 	case l.table == nil:

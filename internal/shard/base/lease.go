@@ -49,8 +49,6 @@ type holder struct {
 	id api.LeaderID
 	// marked counts the removals under way whose marks it has.
 	marked int
-	// floors has, by value, the highest that it has given. The index shard bounds their number.
-	floors map[string]*wire.EntryFloor
 }
 
 // removal is an entry that an attempt under way removes. markedAt is nil if nobody has its mark.
@@ -181,7 +179,6 @@ func (ls *lessor) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 			return
 		}
 		f.hearOf(reply.GetMarkedBy())
-		f.takeFloor(reply.Floor, holder)
 		failpoint.Hit("mark-placed")
 		ls.resumeGranting(f)
 		w.noteRemoval(f, f.holder)

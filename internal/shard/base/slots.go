@@ -61,9 +61,8 @@ func (w *write) resetAttempt() {
 	clear(w.leaves[:cap(w.leaves)]) // These point into a leader, which a spare write must not keep alive.
 	clear(w.elsewhere[:cap(w.elsewhere)])
 	clear(w.removals)
-	clear(w.spared)
 	w.attempt = attempt{
-		intended: w.intended[:0], leaves: w.leaves[:0], removals: w.removals[:0], spared: w.spared[:0], elsewhere: w.elsewhere[:0],
+		intended: w.intended[:0], leaves: w.leaves[:0], removals: w.removals[:0], elsewhere: w.elsewhere[:0],
 	}
 }
 

@@ -51,8 +51,6 @@ type Options struct {
 	SpanSources int
 	// ManyPairs may be lowered, so that summaries stand for their refreshes too.
 	ManyPairs int
-	// HeadRows may be set, so that even the small values of a quiet shard get floors.
-	HeadRows int
 }
 
 func (o Options) forQueries() query.Options {

@@ -24,7 +24,6 @@ type fetchTime struct {
 	lease bool
 	// catalog is what this node had of the catalog then.
 	catalog catalogVersion
-	leader  api.LeaderID
 }
 
 // proven is what the fetches of one source have proved, or those of all.
@@ -61,7 +60,6 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 	}
 	if fetched.lease {
 		s.proven.grantedAfter = fetched.catalog
-		in.noteLeaseFor(s, fetched.leader)
 	}
 	in.overallOutdated = true
 }

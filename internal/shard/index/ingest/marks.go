@@ -17,7 +17,7 @@ import (
 // might hold a lease already, from an earlier leader of the source, and would never hear of the mark.
 func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 	if in.place(req, in.sources[source], mark) {
-		in.Acknowledge(req, mark.Key)
+		in.Acknowledge(req)
 	}
 }
 
@@ -39,20 +39,19 @@ func (in *Ingester) place(req *shard.Request, s *source, mark *wire.Intent) bool
 }
 
 // Acknowledge answers a mark that has been placed, or whose source has been replaced by its children, so that all its changes are visible.
-func (in *Ingester) Acknowledge(req *shard.Request, key []byte) {
-	in.term.Barrier(req, func() { in.acknowledgeNow(req, key) })
+func (in *Ingester) Acknowledge(req *shard.Request) {
+	in.term.Barrier(req, func() { in.acknowledgeNow(req) })
 }
 
 // acknowledgeNow follows a barrier that began after the request had arrived.
-func (in *Ingester) acknowledgeNow(req *shard.Request, key []byte) {
+func (in *Ingester) acknowledgeNow(req *shard.Request) {
 	failpoint.Hit("intent-placed")
-	floor := in.floorFor(req.From.Shard, key)
 	if push := req.GetFeed(); push != nil {
-		in.term.Tell(req.From, in.acknowledgement.of(push, floor))
+		in.term.Tell(req.From, in.acknowledgement.of(push))
 		req.Reply(nil)
 		return
 	}
-	req.Reply(&wire.Reply{Floor: floor, Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
+	req.Reply(&wire.Reply{Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
 }
 
 // acknowledgement is the memory of every answer to a push, which Tell copies.
@@ -62,9 +61,9 @@ type acknowledgement struct {
 	change  wire.Position
 }
 
-func (a *acknowledgement) of(push *wire.Feed, floor *wire.EntryFloor) *wire.Request {
+func (a *acknowledgement) of(push *wire.Feed) *wire.Request {
 	a.change.Lsn, a.change.Timeline = push.Through, push.Leader
-	a.request.Op, a.request.Floor, a.op.Invalidated = &a.op, floor, &a.change
+	a.request.Op, a.op.Invalidated = &a.op, &a.change
 	return &a.request
 }
 

@@ -85,7 +85,7 @@ func (in *Ingester) mayBeQuiet(now freshness.Instant) bool {
 // settled reports whether a source has heard all that this shard has to tell, and nothing here waits for it.
 func (in *Ingester) settled(s *source) bool {
 	calling := s.fetching || s.refreshing || s.fetchingForToken || s.telling || s.awaitsNews || s.early != nil
-	waiting := s.queued+len(s.waiters)+len(s.catchUps) > 0 || in.marks.AnyFrom(s.position) || in.floors.retracted && s.hasFloors
+	waiting := s.queued+len(s.waiters)+len(s.catchUps) > 0 || in.marks.AnyFrom(s.position)
 	return s.inStep && s.seal == nil && s.told == s.proposed && !calling && !waiting
 }
 

@@ -25,7 +25,7 @@ func (in *Ingester) Totals(value []byte) schema.Tally {
 }
 
 // Settle calls done once no entry is visible that had stopped matching before this call, nor will one be later. Only a source
-// that has a mark here, a floor, or no lease, can have removed one unseen, so the shard catches up with those. A source proves nothing
+// that has a mark here, or no lease, can have removed one unseen, so the shard catches up with those. A source proves nothing
 // while it has a prepared branch for this shard, so the same goes for a transaction that another shard has shown.
 //
 // The leases that it relies on take the place of those in the request's Basis, which must not have been relied on.
@@ -34,15 +34,12 @@ func (in *Ingester) Settle(req *shard.Request, done func()) {
 	in.NoteBasis(&basis)
 	req.Basis.ReadAt, req.Basis.Granted = basis.ReadAt, basis.Granted
 	l := in.leasesNow()
-	if l.all && in.marks.Count() == 0 && len(in.floors.given) == 0 {
+	if l.all && in.marks.Count() == 0 {
 		done()
 		return
 	}
 	in.catchUpWhere(req, func(s *source) bool {
-		if s.hasFloors {
-			in.floors.deepRows++ // The fetch costs as much as a check.
-		}
-		return s.hasFloors || in.marks.AnyFrom(s.position) || !l.all && !in.leased(s.proof(), l.now)
+		return in.marks.AnyFrom(s.position) || !l.all && !in.leased(s.proof(), l.now)
 	}, done)
 }
 

@@ -61,15 +61,7 @@ func (in *Ingester) HasEntry(h state.Holder) bool {
 // A trusted entry is known to match its record now. The entries may lack their versions.
 func (in *Ingester) Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool) {
 	leases := in.leasesNow()
-	floors := in.floors.within(make([]*wire.EntryFloor, 0, maxFloors), lo, hi)
-	in.cache.Scan(p, lo, hi, func(e state.Entry) bool {
-		trusted := in.trusts(e, leases)
-		if trusted && in.mayLeaveUnwarned(e, floors) {
-			in.floors.deepRows++
-			trusted = false
-		}
-		return visit(e, trusted)
-	})
+	in.cache.Scan(p, lo, hi, func(e state.Entry) bool { return visit(e, in.trusts(e, leases)) })
 }
 
 // Width returns over how many buckets a value is spread, as far as the visible changes go.

@@ -7,7 +7,6 @@ package topn
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -208,21 +207,4 @@ func (c *Cache) Prefetch(p *schema.Plan) func(kv.Reader) {
 	}
 	// The scan goes on for its spare rows, and about as many more may be hidden by changes that are not yet applied.
 	return state.PrefetchScan(lo, hi, p.Descending, rows+2*spareRows)
-}
-
-// FromEnd returns the key of a value's nth entry from its last, if the cache has that. It returns nil too if the value is read
-// from its other end. The key is good until the next change.
-func (c *Cache) FromEnd(value []byte, n int) []byte {
-	both := cmp.Or(c.young[string(value)], c.old[string(value)])
-	if both == nil || both[0] != nil || both[1] == nil || len(both[1].rows) < n {
-		return nil
-	}
-	t := both[1]
-	return t.key(t.rows[len(t.rows)-n])
-}
-
-// KeepEnd has the cache take a value's last n entries, as a query for them would.
-func (c *Cache) KeepEnd(value []byte, n int) {
-	p := &schema.Plan{Value: value, Lo: value, Hi: keys.PrefixEnd(value), Descending: true, Limit: n}
-	c.Scan(p, p.Lo, p.Hi, func(state.Entry) bool { n--; return n > 0 })
 }

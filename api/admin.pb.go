@@ -31,6 +31,8 @@ const (
 	Drift_UNINDEXABLE Drift_Kind = 3
 	// The kept totals of a value are not those of its entries. The drift has no key, and its entry has the partition fields.
 	Drift_WRONG_TOTALS Drift_Kind = 4
+	// The leader's memory of a value was not what is stored, and has been dropped. The drift is named as for WRONG_TOTALS.
+	Drift_WRONG_CACHE Drift_Kind = 5
 )
 
 // Enum value maps for Drift_Kind.
@@ -41,6 +43,7 @@ var (
 		2: "WRONG_FIELDS",
 		3: "UNINDEXABLE",
 		4: "WRONG_TOTALS",
+		5: "WRONG_CACHE",
 	}
 	Drift_Kind_value = map[string]int32{
 		"MISSING":      0,
@@ -48,6 +51,7 @@ var (
 		"WRONG_FIELDS": 2,
 		"UNINDEXABLE":  3,
 		"WRONG_TOTALS": 4,
+		"WRONG_CACHE":  5,
 	}
 )
 
@@ -3809,7 +3813,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05drift\x18\x02 \x03(\v2\x14.ledgerline.v1.DriftR\x05drift\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\rR\tunsettled\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12-\n" +
-	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.v1.HashSpanR\x05parts\"\x97\x02\n" +
+	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.v1.HashSpanR\x05parts\"\xa8\x02\n" +
 	"\x05Drift\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12,\n" +
 	"\vindex_shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\n" +
@@ -3817,13 +3821,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x1a\n" +
 	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"S\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"d\n" +
 	"\x04Kind\x12\v\n" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
 	"\vUNINDEXABLE\x10\x03\x12\x10\n" +
-	"\fWRONG_TOTALS\x10\x04\"\xa5\x01\n" +
+	"\fWRONG_TOTALS\x10\x04\x12\x0f\n" +
+	"\vWRONG_CACHE\x10\x05\"\xa5\x01\n" +
 	"\x0fRevocationLists\x12\x10\n" +
 	"\x03pem\x18\x01 \x01(\fR\x03pem\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x19\n" +

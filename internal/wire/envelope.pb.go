@@ -637,6 +637,8 @@ type Request struct {
 	Attester api.ReplicaID `protobuf:"varint,32,opt,name=attester,proto3" json:"attester,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
+	// Version 0.2.0 may send it with `invalidated`.
+	Floor *EntryFloor `protobuf:"bytes,41,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Write
@@ -745,6 +747,13 @@ func (x *Request) GetAccount() uint64 {
 		return x.Account
 	}
 	return 0
+}
+
+func (x *Request) GetFloor() *EntryFloor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1401,6 +1410,8 @@ type Reply struct {
 	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// To a claim: its value may have been let go as late as this, so the write must get a later commit time.
 	ReleasedUs int64 `protobuf:"varint,72,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
+	// Version 0.2.0 may send it with `marked_by`.
+	Floor *EntryFloor `protobuf:"bytes,73,opt,name=floor,proto3" json:"floor,omitempty"`
 	// To a claim: it has yet to be logged, and is granted under its permit.
 	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
 	// To a client: see NativeReply.
@@ -1494,6 +1505,13 @@ func (x *Reply) GetReleasedUs() int64 {
 		return x.ReleasedUs
 	}
 	return 0
+}
+
+func (x *Reply) GetFloor() *EntryFloor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
 }
 
 func (x *Reply) GetEarly() bool {
@@ -1973,7 +1991,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xc1\x11\n" +
+	"\x06ANSWER\x10\x03\"\xee\x11\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1981,7 +1999,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\bnext_hop\x18\x1e \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12)\n" +
 	"\battester\x18  \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\battester\x12\x18\n" +
-	"\aaccount\x18( \x01(\x04R\aaccount\x123\n" +
+	"\aaccount\x18( \x01(\x04R\aaccount\x121\n" +
+	"\x05floor\x18) \x01(\v2\x1b.ledgerline.wire.EntryFloorR\x05floor\x123\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestH\x00R\x05write\x12-\n" +
 	"\x03get\x18\x04 \x01(\v2\x19.ledgerline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1a.ledgerline.v1.ScanRequestH\x00R\x04scan\x123\n" +
@@ -2023,10 +2042,10 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05trail\x18\xb6\x02 \x01(\v2\x1b.ledgerline.v1.TrailRequestH\x00R\x05trail\x12>\n" +
 	"\vinvalidated\x18\xa5\x01 \x01(\v2\x19.ledgerline.wire.PositionH\x00R\vinvalidated\x12\x15\n" +
 	"\x04wake\x18\xa6\x01 \x01(\bH\x00R\x04wakeB\x04\n" +
-	"\x02opJ\x04\b)\x10*\"T\n" +
+	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xa0\r\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xcd\r\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -2034,7 +2053,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	" \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x1f\n" +
 	"\vreleased_us\x18H \x01(\x03R\n" +
-	"releasedUs\x12\x14\n" +
+	"releasedUs\x121\n" +
+	"\x05floor\x18I \x01(\v2\x1b.ledgerline.wire.EntryFloorR\x05floor\x12\x14\n" +
 	"\x05early\x18\v \x01(\bR\x05early\x120\n" +
 	"\aproviso\x18  \x01(\v2\x16.ledgerline.v1.ProvisoR\aproviso\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
@@ -2065,7 +2085,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trail\x12H\n" +
 	"\x0epending_values\x18\xbb\x01 \x01(\v2\x1e.ledgerline.wire.PendingValuesH\x00R\rpendingValues\x121\n" +
 	"\x06permit\x18: \x01(\v2\x17.ledgerline.wire.PermitH\x00R\x06permitB\b\n" +
-	"\x06resultJ\x04\bI\x10JB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_envelope_proto_rawDescOnce sync.Once
@@ -2101,61 +2121,62 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Checksum)(nil),                 // 16: ledgerline.wire.Checksum
 	(*PeerHeartbeat)(nil),            // 17: ledgerline.wire.PeerHeartbeat
 	(*CrashVector)(nil),              // 18: ledgerline.wire.CrashVector
-	(*api.WriteRequest)(nil),         // 19: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),           // 20: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),          // 21: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil),         // 22: ledgerline.v1.QueryRequest
-	(*Read)(nil),                     // 23: ledgerline.wire.Read
-	(*Fetch)(nil),                    // 24: ledgerline.wire.Fetch
-	(*Refreshes)(nil),                // 25: ledgerline.wire.Refreshes
-	(*Feed)(nil),                     // 26: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 27: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 28: ledgerline.wire.Chunk
-	(*Bucket)(nil),                   // 29: ledgerline.wire.Bucket
-	(*api.Spread)(nil),               // 30: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 31: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 32: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 33: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
-	(*ListPending)(nil),              // 37: ledgerline.wire.ListPending
-	(*PendingValues)(nil),            // 38: ledgerline.wire.PendingValues
-	(*Pull)(nil),                     // 39: ledgerline.wire.Pull
-	(*api.ShardChangesRequest)(nil),  // 40: ledgerline.v1.ShardChangesRequest
-	(*api.LoadRequest)(nil),          // 41: ledgerline.v1.LoadRequest
-	(*api.BulkWriteRequest)(nil),     // 42: ledgerline.v1.BulkWriteRequest
-	(*api.TransactRequest)(nil),      // 43: ledgerline.v1.TransactRequest
-	(*api.TransactGetRequest)(nil),   // 44: ledgerline.v1.TransactGetRequest
-	(*TxnStep)(nil),                  // 45: ledgerline.wire.TxnStep
-	(*TxnResolution)(nil),            // 46: ledgerline.wire.TxnResolution
-	(*TxnID)(nil),                    // 47: ledgerline.wire.TxnID
-	(*api.TrailRequest)(nil),         // 48: ledgerline.v1.TrailRequest
-	(*Position)(nil),                 // 49: ledgerline.wire.Position
-	(*api.Error)(nil),                // 50: ledgerline.v1.Error
-	(*api.Proviso)(nil),              // 51: ledgerline.v1.Proviso
-	(*api.WriteReply)(nil),           // 52: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 53: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 54: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 55: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 56: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 57: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 58: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 59: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 60: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 61: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 62: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 63: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 64: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 65: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 66: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 67: ledgerline.v1.ShardChangesReply
-	(*api.BatchWriteReply)(nil),      // 68: ledgerline.v1.BatchWriteReply
-	(*api.TransactReply)(nil),        // 69: ledgerline.v1.TransactReply
-	(*api.TransactGetReply)(nil),     // 70: ledgerline.v1.TransactGetReply
-	(*TxnVote)(nil),                  // 71: ledgerline.wire.TxnVote
-	(*api.TrailReply)(nil),           // 72: ledgerline.v1.TrailReply
-	(*Permit)(nil),                   // 73: ledgerline.wire.Permit
+	(*EntryFloor)(nil),               // 19: ledgerline.wire.EntryFloor
+	(*api.WriteRequest)(nil),         // 20: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 21: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 22: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 23: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 24: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 25: ledgerline.wire.Fetch
+	(*Refreshes)(nil),                // 26: ledgerline.wire.Refreshes
+	(*Feed)(nil),                     // 27: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 28: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 29: ledgerline.wire.Chunk
+	(*Bucket)(nil),                   // 30: ledgerline.wire.Bucket
+	(*api.Spread)(nil),               // 31: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 32: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 33: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 34: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 35: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 36: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 37: ledgerline.wire.Repair
+	(*ListPending)(nil),              // 38: ledgerline.wire.ListPending
+	(*PendingValues)(nil),            // 39: ledgerline.wire.PendingValues
+	(*Pull)(nil),                     // 40: ledgerline.wire.Pull
+	(*api.ShardChangesRequest)(nil),  // 41: ledgerline.v1.ShardChangesRequest
+	(*api.LoadRequest)(nil),          // 42: ledgerline.v1.LoadRequest
+	(*api.BulkWriteRequest)(nil),     // 43: ledgerline.v1.BulkWriteRequest
+	(*api.TransactRequest)(nil),      // 44: ledgerline.v1.TransactRequest
+	(*api.TransactGetRequest)(nil),   // 45: ledgerline.v1.TransactGetRequest
+	(*TxnStep)(nil),                  // 46: ledgerline.wire.TxnStep
+	(*TxnResolution)(nil),            // 47: ledgerline.wire.TxnResolution
+	(*TxnID)(nil),                    // 48: ledgerline.wire.TxnID
+	(*api.TrailRequest)(nil),         // 49: ledgerline.v1.TrailRequest
+	(*Position)(nil),                 // 50: ledgerline.wire.Position
+	(*api.Error)(nil),                // 51: ledgerline.v1.Error
+	(*api.Proviso)(nil),              // 52: ledgerline.v1.Proviso
+	(*api.WriteReply)(nil),           // 53: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 54: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 55: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 56: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 57: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 58: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 59: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 60: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 61: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 62: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 63: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 64: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 65: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 66: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 67: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 68: ledgerline.v1.ShardChangesReply
+	(*api.BatchWriteReply)(nil),      // 69: ledgerline.v1.BatchWriteReply
+	(*api.TransactReply)(nil),        // 70: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 71: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 72: ledgerline.wire.TxnVote
+	(*api.TrailReply)(nil),           // 73: ledgerline.v1.TrailReply
+	(*Permit)(nil),                   // 74: ledgerline.wire.Permit
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -2175,71 +2196,73 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	18, // 14: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
 	3,  // 15: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
 	0,  // 16: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
-	19, // 17: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	20, // 18: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	21, // 19: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	22, // 20: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	23, // 21: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	24, // 22: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	25, // 23: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
-	25, // 24: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
-	26, // 25: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	27, // 26: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	28, // 27: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	29, // 28: ledgerline.wire.Request.bucket:type_name -> ledgerline.wire.Bucket
-	30, // 29: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	31, // 30: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	32, // 31: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	5,  // 32: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	33, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	37, // 37: ledgerline.wire.Request.list_pending:type_name -> ledgerline.wire.ListPending
-	38, // 38: ledgerline.wire.Request.pending_values:type_name -> ledgerline.wire.PendingValues
-	39, // 39: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
-	40, // 40: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	41, // 41: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
-	42, // 42: ledgerline.wire.Request.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
-	43, // 43: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
-	44, // 44: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	45, // 45: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
-	46, // 46: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
-	47, // 47: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
-	48, // 48: ledgerline.wire.Request.trail:type_name -> ledgerline.v1.TrailRequest
-	49, // 49: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
-	22, // 50: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	50, // 51: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	51, // 52: ledgerline.wire.Reply.proviso:type_name -> ledgerline.v1.Proviso
-	52, // 53: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	53, // 54: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	54, // 55: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	55, // 56: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	56, // 57: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 58: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	57, // 59: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	58, // 60: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	59, // 61: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	60, // 62: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	61, // 63: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	62, // 64: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	63, // 65: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	64, // 66: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	65, // 67: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	66, // 68: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	67, // 69: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	68, // 70: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	69, // 71: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
-	70, // 72: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	71, // 73: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	72, // 74: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
-	38, // 75: ledgerline.wire.Reply.pending_values:type_name -> ledgerline.wire.PendingValues
-	73, // 76: ledgerline.wire.Reply.permit:type_name -> ledgerline.wire.Permit
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	19, // 17: ledgerline.wire.Request.floor:type_name -> ledgerline.wire.EntryFloor
+	20, // 18: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	21, // 19: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	22, // 20: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	23, // 21: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	24, // 22: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	25, // 23: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	26, // 24: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
+	26, // 25: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
+	27, // 26: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	28, // 27: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	29, // 28: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	30, // 29: ledgerline.wire.Request.bucket:type_name -> ledgerline.wire.Bucket
+	31, // 30: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	32, // 31: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	33, // 32: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	5,  // 33: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	34, // 34: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	35, // 35: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	36, // 36: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	37, // 37: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	38, // 38: ledgerline.wire.Request.list_pending:type_name -> ledgerline.wire.ListPending
+	39, // 39: ledgerline.wire.Request.pending_values:type_name -> ledgerline.wire.PendingValues
+	40, // 40: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
+	41, // 41: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	42, // 42: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
+	43, // 43: ledgerline.wire.Request.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	44, // 44: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
+	45, // 45: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	46, // 46: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
+	47, // 47: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
+	48, // 48: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
+	49, // 49: ledgerline.wire.Request.trail:type_name -> ledgerline.v1.TrailRequest
+	50, // 50: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	23, // 51: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	51, // 52: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	19, // 53: ledgerline.wire.Reply.floor:type_name -> ledgerline.wire.EntryFloor
+	52, // 54: ledgerline.wire.Reply.proviso:type_name -> ledgerline.v1.Proviso
+	53, // 55: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	54, // 56: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	55, // 57: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	56, // 58: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	57, // 59: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	27, // 60: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	58, // 61: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	59, // 62: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	60, // 63: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	61, // 64: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	62, // 65: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	63, // 66: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	64, // 67: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	65, // 68: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	66, // 69: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	67, // 70: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	68, // 71: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	69, // 72: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	70, // 73: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	71, // 74: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	72, // 75: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	73, // 76: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
+	39, // 77: ledgerline.wire.Reply.pending_values:type_name -> ledgerline.wire.PendingValues
+	74, // 78: ledgerline.wire.Reply.permit:type_name -> ledgerline.wire.Permit
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }

@@ -266,6 +266,7 @@ func (m *Request) CloneVT() *Request {
 	r.NextHop = m.NextHop
 	r.Attester = m.Attester
 	r.Account = m.Account
+	r.Floor = m.Floor.CloneVT()
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -732,6 +733,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Follower = m.Follower
 	r.Leader = m.Leader
 	r.ReleasedUs = m.ReleasedUs
+	r.Floor = m.Floor.CloneVT()
 	r.Early = m.Early
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
@@ -1605,6 +1607,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.Account != that.Account {
+		return false
+	}
+	if !this.Floor.EqualVT(that.Floor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2651,6 +2656,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.ReleasedUs != that.ReleasedUs {
+		return false
+	}
+	if !this.Floor.EqualVT(that.Floor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3954,6 +3962,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Floor != nil {
+		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Account != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
 		i--
@@ -4993,6 +5013,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Floor != nil {
+		size, err := m.Floor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.ReleasedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
 		i--
@@ -6022,6 +6054,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.Account != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Account))
 	}
+	if m.Floor != nil {
+		l = m.Floor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6602,6 +6638,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
+	}
+	if m.Floor != nil {
+		l = m.Floor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9166,6 +9206,42 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Floor == nil {
+				m.Floor = &EntryFloor{}
+			}
+			if err := m.Floor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckReplicas", wireType)
@@ -11133,6 +11209,42 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Floor == nil {
+				m.Floor = &EntryFloor{}
+			}
+			if err := m.Floor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 187:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingValues", wireType)

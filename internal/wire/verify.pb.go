@@ -393,7 +393,9 @@ type InspectReply struct {
 	// Where to go on from, unless that was all.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Of a scan: the values whose kept totals are not those of their entries.
-	WrongTotals   [][]byte `protobuf:"bytes,60,rep,name=wrong_totals,json=wrongTotals,proto3" json:"wrong_totals,omitempty"`
+	WrongTotals [][]byte `protobuf:"bytes,60,rep,name=wrong_totals,json=wrongTotals,proto3" json:"wrong_totals,omitempty"`
+	// Of a scan: values whose cached rows were not the stored ones. They are no longer cached. From format 7 on.
+	WrongCached   [][]byte `protobuf:"bytes,3,rep,name=wrong_cached,json=wrongCached,proto3" json:"wrong_cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +447,13 @@ func (x *InspectReply) GetNext() []byte {
 func (x *InspectReply) GetWrongTotals() [][]byte {
 	if x != nil {
 		return x.WrongTotals
+	}
+	return nil
+}
+
+func (x *InspectReply) GetWrongCached() [][]byte {
+	if x != nil {
+		return x.WrongCached
 	}
 	return nil
 }
@@ -533,11 +542,12 @@ const file_internal_wire_verify_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12#\n" +
 	"\x06source\x18\x03 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06source\x12\x19\n" +
-	"\x03lsn\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\"x\n" +
+	"\x03lsn\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\"\x9b\x01\n" +
 	"\fInspectReply\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.ledgerline.wire.DigestR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12!\n" +
-	"\fwrong_totals\x18< \x03(\fR\vwrongTotals\"Z\n" +
+	"\fwrong_totals\x18< \x03(\fR\vwrongTotals\x12!\n" +
+	"\fwrong_cached\x18\x03 \x03(\fR\vwrongCached\"Z\n" +
 	"\x06Repair\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.ledgerline.wire.DigestR\x05entryB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"

@@ -205,6 +205,15 @@ func (m *InspectReply) CloneVT() *InspectReply {
 		}
 		r.WrongTotals = tmpContainer
 	}
+	if rhs := m.WrongCached; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.WrongCached = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,6 +457,15 @@ func (this *InspectReply) EqualVT(that *InspectReply) bool {
 	}
 	if string(this.Next) != string(that.Next) {
 		return false
+	}
+	if len(this.WrongCached) != len(that.WrongCached) {
+		return false
+	}
+	for i, vx := range this.WrongCached {
+		vy := that.WrongCached[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	if len(this.WrongTotals) != len(that.WrongTotals) {
 		return false
@@ -849,6 +867,15 @@ func (m *InspectReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if len(m.WrongCached) > 0 {
+		for iNdEx := len(m.WrongCached) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WrongCached[iNdEx])
+			copy(dAtA[i:], m.WrongCached[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WrongCached[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
 		copy(dAtA[i:], m.Next)
@@ -1069,6 +1096,12 @@ func (m *InspectReply) SizeVT() (n int) {
 	l = len(m.Next)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.WrongCached) > 0 {
+		for _, b := range m.WrongCached {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.WrongTotals) > 0 {
 		for _, b := range m.WrongTotals {
@@ -1995,6 +2028,37 @@ func (m *InspectReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Next = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrongCached", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WrongCached = append(m.WrongCached, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {

@@ -1,5 +1,7 @@
 # Leasing only a busy value's head
 
+Floors were in version 0.2.0, and have since been [deleted](#deleted).
+
 **The problem.** Each close warns the index shard, which answers after a barrier. On 24 nodes that was 0.41 packets an operation, and over a third of all rounds. At the top merchant's
 leader it was a third of the messages. But a page reads 50 rows of thousands, and most closes are far below those.
 
@@ -35,3 +37,24 @@ every spread value's count settles too. So an order that was closed below a floo
 | The top merchant's lane, priced | 47% | 38% |
 
 With `by_status`, spread and unread, marks are 0.044 for each operation where closes are 0.22, and packets 5.31: 6% more than without it.
+
+## Deleted
+
+Floors caused three bugs: the wrong total above, [pages without their backfilled rows](../bugs/bug-build-under-writes-hides-older-rows.md), and
+[a small page that failed beside a stalled shard](../bugs/bug-old-floor-stops-a-small-page.md). They began only at 100 mutations a second, which few fault runs reach.
+Their gain rests on the one run above, in which something else changed too.
+
+| Option | Verdict |
+|---|---|
+| Keep no head during a build, and retract a floor once its value has shrunk | It mends the known bugs, and adds two rules to the six. |
+| **Delete them** | Chosen. Every removal is marked, and a page needs its source only for marked rows. |
+
+**What that costs** was not measured again. By the table above it is at most 5% more packets, and 9 points of the top merchant's lane at 200,000 operations a second.
+
+**A mixed cluster** needs no gate.
+- *An old index leader and a new source.* The leader offers floors, and distrusts the rows below them. The source ignores the offer and marks everything, which is always allowed. When the leader retracts them it takes a new id, and
+  the source treats that as any new leader.
+- *A new index leader and an old source.* The source may hold the floors of an earlier leader. It forgets them when it hears of the new one's id, and grants that no lease until the writes which relied on them are decided.
+  Those are the rules of any failover, and the deleted model allowed a leader that never gives a floor.
+
+`TestASourceMarksEveryCloseThoughAnOlderLeaderOffersAFloor` and `TestAnIndexLeaderOffersNoFloor` hold this program to its two halves. The six scenarios, the model and the five planted bugs of floors went with the code.

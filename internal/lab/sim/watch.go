@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -337,6 +338,19 @@ type watchedLeader struct {
 	shard.Leader
 	*watched
 	term api.Term
+}
+
+// Tick holds all that an index's leader has cached to what it has stored, whether or not anybody asks for it.
+func (l watchedLeader) Tick() {
+	l.Leader.Tick()
+	type auditor interface {
+		AuditCache(values [][]byte, others int) (wrong [][]byte)
+	}
+	if index, is := l.Leader.(auditor); is {
+		if wrong := index.AuditCache(nil, math.MaxInt); len(wrong) > 0 {
+			l.process.fail("shard %d has cached other rows than it has stored, of value %x", l.id, wrong[0])
+		}
+	}
 }
 
 func (l watchedLeader) Idle() bool {

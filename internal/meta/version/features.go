@@ -132,4 +132,7 @@ const (
 )
 
 // The features of format 7.
-const ()
+const (
+	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
+	CacheAudits Feature = Format7
+)

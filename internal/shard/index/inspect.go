@@ -2,14 +2,19 @@ package index
 
 import (
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/query"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// inspectRows is how many entries one answer to a scan has.
-const inspectRows = 512
+const (
+	// inspectRows is how many entries one answer to a scan has.
+	inspectRows = 512
+	// A scan meets no value that has rows only in the cache. So each of its steps also audits so many values at random.
+	inspectOthers = 32
+)
 
 // inspect gives package verify the entries as they are stored, with no check against their records.
 func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
@@ -24,9 +29,29 @@ func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
 	}
 	l.ingest.AwaitLSN(req, ask.Source, ask.Lsn, func() { // A scan names no LSN.
 		l.ingest.Flush(req, func() {
-			l.term.Barrier(req, func() { req.Reply(&wire.Reply{Result: &wire.Reply_Inspect{Inspect: digests(l.state, ask)}}) })
+			l.term.Barrier(req, func() { req.Reply(&wire.Reply{Result: &wire.Reply_Inspect{Inspect: l.inspected(ask)}}) })
 		})
 	})
+}
+
+// inspected audits the cache of the values that a scan meets.
+func (l *leader) inspected(ask *wire.Inspect) *wire.InspectReply {
+	reply := digests(l.state, ask)
+	if len(ask.Keys) > 0 {
+		return reply
+	}
+	var values [][]byte
+	for _, e := range reply.Entries {
+		values = append(values, l.state.Schema.ValueOf(e.Key))
+	}
+	wrong := l.AuditCache(values, inspectOthers)
+	if len(wrong) > 0 {
+		l.term.Log().Error("the cached rows of some values differed from the stored ones, and have been dropped", "values", len(wrong))
+	}
+	if version.Has(l.term.View().Format, version.CacheAudits) {
+		reply.WrongCached = wrong
+	}
+	return reply
 }
 
 func digests(s *state.State, ask *wire.Inspect) *wire.InspectReply {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 func (x build) newest(limit uint32) *call {
@@ -30,4 +31,23 @@ func TestABusyValuesPageHasTheRowsThatItsBackfillBroughtLate(t *testing.T) {
 
 	slices.Reverse(older)
 	orders.finish().newest(3).shows(older...)
+}
+
+func TestVerifyingFindsAndDropsACachedRowThatIsNotStored(t *testing.T) {
+	for name, def := range map[string]*api.IndexDefinition{"page": openOrders(), "login": unique("merchant")} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			x := s.ready(def)
+			s.open("ann", 1).succeeds()
+			s.Run(tick)
+			x.list().shows("ann")
+			wrong := func() int {
+				return len(s.submit(x.shard(), &wire.Request{Op: &wire.Request_Inspect{Inspect: &wire.Inspect{}}}).succeeds().reply.GetInspect().WrongCached)
+			}
+			s.expect(wrong() == 0, "a sound cache is called wrong")
+			x.shard().Erase('e')
+			s.expect(wrong() == 1, "the row that is only cached was overlooked")
+			x.list().shows()
+		})
+	}
 }

@@ -245,6 +245,9 @@ func dump(space kv.Space, prefix []byte) (pairs []string) {
 	return pairs
 }
 
+// Erase deletes the keys with a prefix, behind the back of the shard's machine.
+func (sh *Shard) Erase(prefix byte) { sh.leader.space.DeleteRange([]byte{prefix}, []byte{prefix + 1}) }
+
 // Stored returns how many of the leader's keys begin with a byte.
 func (sh *Shard) Stored(prefix byte) int { return len(dump(sh.leader.space, []byte{prefix})) }
 

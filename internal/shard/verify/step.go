@@ -65,7 +65,7 @@ func Step(ctx context.Context, host Host, req *api.VerifyRequest) (*api.VerifyRe
 	return s.reply, nil
 }
 
-// checkEntries looks for entries that should not be there, and for totals that are not those of the entries.
+// checkEntries looks for entries that should not be there, and for totals and cached rows that are not those of the entries.
 func (s *step) checkEntries(ctx context.Context) error {
 	found, err := s.inspect(ctx, s.Shard, &wire.Inspect{From: s.Cursor})
 	if err != nil {
@@ -76,6 +76,12 @@ func (s *step) checkEntries(ctx context.Context) error {
 		s.reply.Drift = append(s.reply.Drift, &api.Drift{
 			Kind: api.Drift_WRONG_TOTALS, IndexShard: s.Shard, Entry: keys.Document(s.index.Definition.Partition, value),
 			Refusal: "only a new build mends totals: reshard the index",
+		})
+	}
+	for _, value := range found.WrongCached {
+		s.reply.Drift = append(s.reply.Drift, &api.Drift{
+			Kind: api.Drift_WRONG_CACHE, IndexShard: s.Shard, Entry: keys.Document(s.index.Definition.Partition, value),
+			Repaired: s.Repair, Refusal: "its queries were answered wrongly from memory, which has now been dropped",
 		})
 	}
 	sourceOf := func(e *wire.Digest) api.ShardID {

@@ -8,6 +8,7 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -106,12 +107,29 @@ func (c *Cache) Forget(key []byte) {
 	delete(c.old.places, hash)
 }
 
-func (g *generation) read(p place, key []byte) ([]byte, bool) {
-	item := g.pages[p.page][p.at:]
-	value := headerBytes + binary.BigEndian.Uint32(item)
-	end := value + binary.BigEndian.Uint32(item[4:])
-	if !bytes.Equal(item[headerBytes:value], key) {
-		return nil, false
+// Keys yields the keys in no order, and some of them twice. The cache must not be used meanwhile.
+func (c *Cache) Keys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, g := range []*generation{&c.young, &c.old} {
+			for _, p := range g.places {
+				if key, _ := g.item(p); !yield(key) {
+					return
+				}
+			}
+		}
 	}
-	return item[value:end:end], true
+}
+
+func (g *generation) read(p place, key []byte) ([]byte, bool) {
+	if kept, value := g.item(p); bytes.Equal(kept, key) {
+		return value, true
+	}
+	return nil, false
+}
+
+func (g *generation) item(p place) (key, value []byte) {
+	item := g.pages[p.page][p.at:]
+	valueAt := headerBytes + binary.BigEndian.Uint32(item)
+	end := valueAt + binary.BigEndian.Uint32(item[4:])
+	return item[headerBytes:valueAt:valueAt], item[valueAt:end:end]
 }

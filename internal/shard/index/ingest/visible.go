@@ -7,6 +7,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/shard/index/topn"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -86,6 +88,15 @@ func (in *Ingester) UnloggedMoves(value []byte) (moves []*wire.Move) {
 
 // Prefetch returns the engine's reads for a query's first page, or nil.
 func (in *Ingester) Prefetch(p *schema.Plan) func(kv.Reader) { return in.cache.Prefetch(p) }
+
+// startCache makes a top-N cache, which follows the feeds (makeVisible), and forgets at any other change of the entries.
+func (in *Ingester) startCache(limit cache.Size) {
+	in.cache = topn.New(limit, in.scanVisible)
+	in.state.OnUnforeseen(in.cache.Forget)
+}
+
+// Cache returns the top-N cache, for an audit.
+func (in *Ingester) Cache() *topn.Cache { return in.cache }
 
 func (in *Ingester) makeVisible(b *batch) {
 	s := b.source

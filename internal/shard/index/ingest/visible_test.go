@@ -16,27 +16,38 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// rig is the Ingester of a covered shard, beside a shard that applies each change at once.
+// rig is the Ingester of a shard, beside a shard that applies each change at once.
 type rig struct {
 	*Ingester
 	machine, plain *state.Machine
 }
 
-func covered() *state.Machine {
+func building() *state.Machine {
 	m := state.Open(1, memkv.New().Space(1), nil, nil)
 	m.Apply(wire.Encode(&wire.IndexCommand{Define: &api.Table{
 		Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}},
 		Indexes: []*api.Index{{Definition: &api.IndexDefinition{Partition: []string{"v"}}, Ranges: []*api.Range{{Shard: 1}}}},
 	}}))
-	m.Apply(wire.Encode(&wire.IndexCommand{Chunk: &wire.Chunk{Done: true}}))
 	return m
 }
 
-func leading(cacheBytes int) rig {
-	m := covered()
+func leadingABuild(cacheBytes int) rig {
+	m := building()
 	in := &Ingester{state: m.State}
-	in.cache = topn.New(func() int { return cacheBytes }, in.scanVisible)
-	return rig{in, m, covered()}
+	in.startCache(func() int { return cacheBytes })
+	return rig{in, m, building()}
+}
+
+func leading(cacheBytes int) rig {
+	m := leadingABuild(cacheBytes)
+	m.takeChunk(&wire.Chunk{Done: true})
+	return m
+}
+
+func (m rig) takeChunk(chunk *wire.Chunk) {
+	command := wire.Encode(&wire.IndexCommand{Chunk: chunk})
+	m.machine.Apply(command)
+	m.plain.Apply(command)
 }
 
 func keyAt(value, n int) []byte { return fmt.Appendf(nil, "%04d%05d", value, n) }
@@ -54,9 +65,13 @@ func (m rig) change(op wire.Mutation_Op, key []byte, size int) {
 
 func (m rig) logSome(rng *rand.Rand) {
 	for range rng.IntN(m.queue.admitted + 1) {
-		m.queue.proposed++
-		m.machine.Apply(wire.Encode(&wire.IndexCommand{Feed: &m.queue.pop().feed}))
+		m.logNext()
 	}
+}
+
+func (m rig) logNext() {
+	m.queue.proposed++
+	m.machine.Apply(wire.Encode(&wire.IndexCommand{Feed: &m.queue.pop().feed}))
 }
 
 func wholeValue(value int, descending bool) *schema.Plan {
@@ -77,11 +92,7 @@ func (m rig) bothWays(p *schema.Plan) (cached, plain []state.Entry) {
 	return cached, plain
 }
 
-func sameRows(a, b []state.Entry) bool {
-	return slices.EqualFunc(a, b, func(a, b state.Entry) bool {
-		return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Fields, b.Fields) && a.RecordAt == b.RecordAt
-	})
-}
+func sameRows(a, b []state.Entry) bool { return slices.EqualFunc(a, b, state.Entry.SameRow) }
 
 func TestTheTopNCacheAgreesWithAPlainScan(t *testing.T) {
 	for seed := range uint64(12) {
@@ -122,6 +133,9 @@ func TestTheTopNCacheAgreesWithAPlainScan(t *testing.T) {
 				t.Fatalf("seed %d, step %d: [%s, %s) descending=%v has %d rows, and the cache gives %d",
 					seed, step, p.Lo, p.Hi, p.Descending, len(lentPlain), len(lentCached))
 			}
+			if !m.cache.AuditCached(p.Value) {
+				t.Fatalf("seed %d, step %d: an audit finds fault with the cache", seed, step)
+			}
 		}
 	}
 }
@@ -135,6 +149,54 @@ func TestAValueThatOutgrowsTheTopNCacheLosesNoRows(t *testing.T) {
 		}
 		if cached, plain := m.bothWays(p); !sameRows(cached, plain) {
 			t.Errorf("descending=%v: %d of %d rows", descending, len(cached), len(plain))
+		}
+	}
+}
+
+// chunkOf has one entry, as of some LSN.
+func chunkOf(key []byte, lsn api.LSN) *wire.Chunk {
+	var b wire.ChunkBuilder
+	b.Add(&wire.Mutation{Op: wire.Mutation_PUT, Key: key, SortAt: 4, RecordAt: 4, Version: lsn})
+	chunk := b.Chunk()
+	chunk.Lsn = lsn
+	return chunk
+}
+
+func TestTheTopNCacheHasTheEntriesOfALaterChunk(t *testing.T) {
+	m, p := leadingABuild(1<<20), wholeValue(0, true)
+	m.change(wire.Mutation_PUT, keyAt(0, 1), 1)
+	m.bothWays(p)
+	m.takeChunk(chunkOf(keyAt(0, 2), 1))
+	if cached, plain := m.bothWays(p); len(plain) != 2 || !sameRows(cached, plain) {
+		t.Errorf("the cache gives %d of %d rows", len(cached), len(plain))
+	}
+}
+
+func TestTheTopNCacheKeepsNoChangeThatAChunkHadOvertaken(t *testing.T) {
+	m, p := leadingABuild(1<<20), wholeValue(0, true)
+	m.takeChunk(chunkOf(keyAt(0, 1), 5))
+	m.bothWays(p)
+	m.change(wire.Mutation_DELETE, keyAt(0, 1), 0)
+	m.logNext()
+	if cached, plain := m.bothWays(p); len(plain) != 1 || !sameRows(cached, plain) {
+		t.Errorf("the cache gives %d of %d rows", len(cached), len(plain))
+	}
+}
+
+func TestAnAuditFindsAndDropsCachedRowsThatAreMissingExtraOrWrong(t *testing.T) {
+	for name, stray := range map[string]*wire.Mutation{
+		"missing": {Op: wire.Mutation_DELETE, Key: keyAt(0, 1)},
+		"extra":   {Op: wire.Mutation_PUT, Key: keyAt(0, 2)},
+		"wrong":   {Op: wire.Mutation_PUT, Key: keyAt(0, 1), Fields: []byte("other")},
+	} {
+		for _, descending := range []bool{false, true} {
+			m, p := leading(1<<20), wholeValue(0, descending)
+			m.change(wire.Mutation_PUT, keyAt(0, 1), 1)
+			m.bothWays(p)
+			stray.SortAt, stray.RecordAt = 4, 4
+			if m.cache.Apply(stray); m.cache.AuditCached(p.Value) || !sameRows(m.bothWays(p)) {
+				t.Errorf("descending=%v: a row that is %s was overlooked, or kept", descending, name)
+			}
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	overtaken := recent.overtaking(chunk)
 	for put := range chunk.Puts {
 		recent.forgotten = max(recent.forgotten, put.Version)
-		m.mutate(source, put, overtaken(put.Key))
+		m.mutate(source, put, unforeseen, overtaken(put.Key))
 	}
 	if chunk.Done {
 		m.saved.ScanEnds[source] = chunk.Lsn + 1

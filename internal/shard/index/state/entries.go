@@ -88,10 +88,32 @@ func PrefetchScan(lo, hi []byte, descending bool, rows int) func(kv.Reader) {
 	}
 }
 
-// mutate applies a change or a chunk's entry, unless something newer is there.
+// origin says how a mutation has come to the state.
+type origin int
+
+const (
+	// unforeseen is any way but a feed, such as a backfill's chunk.
+	unforeseen origin = iota
+	// fed mutations have been through the leader's queue, so its queries may have reflected them already.
+	fed
+)
+
+// OnUnforeseen has forget called, for the rest of this term, whenever the entries come to differ from what the feeds
+// alone would have made of them. Whoever keeps a copy of entries, and follows only the feeds, must then drop it.
+func (s *State) OnUnforeseen(forget func()) { s.forgetCopies = forget }
+
+// mutate is the only way by which an entry changes, so it sees to all that is derived from the entries: the owners and
+// their filter, the totals, and the leader's copies. It does nothing if something newer is there.
 // To find that out takes a read, so the caller says whether there may be.
-func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
-	if !change.ChangesEntry() || mayBeStale && m.newestVersion(source, change.Key) >= change.Version {
+func (m *Machine) mutate(source int, change *wire.Mutation, from origin, mayBeStale bool) {
+	if !change.ChangesEntry() {
+		return
+	}
+	stored := !mayBeStale || m.newestVersion(source, change.Key) < change.Version
+	if expected := from == fed; stored != expected && m.forgetCopies != nil {
+		m.forgetCopies()
+	}
+	if !stored {
 		return
 	}
 	m.saved.Newest[source] = max(m.saved.Newest[source], change.Version)

@@ -172,7 +172,7 @@ func (s *State) appendEntriesOf(dst []Entry, value []byte) []Entry {
 
 // SetLeading must be called at the start of a term, and again if this replica comes to lead it.
 func (s *State) SetLeading(leads bool) {
-	s.leads, s.watched = leads, nil
+	s.leads, s.watched, s.forgetCopies = leads, nil, nil
 	s.presence.walking = false // A step that an earlier term began will never end.
 }
 

@@ -187,7 +187,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		if change.Claimed {
 			m.suspectUnclaimed(change)
 		}
-		m.mutate(source, change, change.Version < m.saved.Newest[source])
+		m.mutate(source, change, fed, change.Version < m.saved.Newest[source])
 		if change.Op == wire.Mutation_SPREAD {
 			m.widen(&api.Spread{Value: change.Key[:change.SortAt], Width: change.Width})
 		}

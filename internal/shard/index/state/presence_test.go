@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -107,5 +108,23 @@ func TestFewAbsentValuesReachTheEngine(t *testing.T) {
 	}
 	if s.space.scans > values/25 {
 		t.Errorf("%d of %d absent values were looked for in the engine", s.space.scans, values)
+	}
+}
+
+func TestAnAuditFindsAndDropsWhatMemoryHasWrongOfAValue(t *testing.T) {
+	for name, spoil := range map[string]func(*uniqueShard){
+		"a former owner":   func(s *uniqueShard) { s.space.Delete(entryKey(nil, append(valueAt(1), 1))) },
+		"a hidden owner":   func(s *uniqueShard) { s.owners.Set(valueAt(1), nil) },
+		"an outdated copy": func(s *uniqueShard) { s.setOwner(Entry{Key: append(valueAt(1), 1), RecordAt: 7, Version: 1}) },
+	} {
+		s := newUniqueShard(1 << 20)
+		s.change(wire.Mutation_PUT, 1, 1)
+		s.EntriesOf(valueAt(1))
+		if cached := slices.Collect(s.CachedValues()); len(cached) != 1 || !s.AuditCached(cached[0]) {
+			t.Fatalf("%q are cached, or the audit of a sound one fails", cached)
+		}
+		if spoil(s); s.AuditCached(valueAt(1)) || !s.AuditCached(valueAt(1)) {
+			t.Errorf("%s was overlooked, or kept", name)
+		}
 	}
 }

@@ -12,7 +12,7 @@ func TestAWalkFindsEachSharedValueOnceWhereverItsStepsEnd(t *testing.T) {
 	var want []string
 	for n, holders := range []int{2, 1, 1, 9, 2, 1, 3, 1, 1, 1, 2} {
 		for holder := range holders {
-			s.mutate(0, &wire.Mutation{Key: append(valueAt(n), byte(holder)), RecordAt: uint32(len(valueAt(n))), Version: 1}, false)
+			s.mutate(0, &wire.Mutation{Key: append(valueAt(n), byte(holder)), RecordAt: uint32(len(valueAt(n))), Version: 1}, fed, false)
 		}
 		if holders > 1 {
 			want = append(want, string(valueAt(n)))

@@ -51,6 +51,8 @@ type State struct {
 	cacheBytes cache.Size
 	presence   presence
 	scratch    []byte
+	// forgetCopies is nil, or what the leader has given to OnUnforeseen.
+	forgetCopies func()
 	// leads says that this replica has led the latest term of which it has applied anything.
 	leads bool
 }

@@ -2,7 +2,8 @@
 // oldest. The cache keeps those ends in memory, for the values that were last asked for. Besides saving the
 // engine's seeks, that steps over the deleted keys of a queue once, instead of at every query.
 //
-// It promises to be exact, as long as it is told of every mutation: a scan through it visits what a scan without it would.
+// It promises to be exact, as long as each change is either applied to it or makes it forget: a scan through it
+// visits what a scan without it would.
 package topn
 
 import (
@@ -65,7 +66,7 @@ func (c *Cache) Apply(change *wire.Mutation) {
 		return
 	}
 	if change.SortAt == 0 { // A repair's delete does not say where its value ends.
-		*c = *New(c.limit, c.uncached)
+		c.Forget()
 		return
 	}
 	value := change.Key[:change.SortAt]
@@ -87,6 +88,13 @@ func (c *Cache) Apply(change *wire.Mutation) {
 		c.grow(grown)
 	} else if grown > 0 {
 		delete(c.old, string(value))
+	}
+}
+
+// Forget empties the cache.
+func (c *Cache) Forget() {
+	if len(c.young)+len(c.old) > 0 {
+		c.young, c.old, c.youngBytes = map[string]*ends{}, nil, 0
 	}
 }
 

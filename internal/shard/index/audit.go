@@ -1,0 +1,33 @@
+package index
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+)
+
+// cached is what a leader has in memory of its values: a unique index's owners, or another's top-N cache.
+type cached interface {
+	CachedValues() iter.Seq[[]byte]
+	AuditCached(value []byte) (right bool)
+}
+
+// AuditCache compares what is cached with what is stored, for some values and for up to so many others that are cached.
+// It returns those that differed, which are no longer cached. The simulation calls it too.
+func (l *leader) AuditCache(values [][]byte, others int) (wrong [][]byte) {
+	if !l.started() {
+		return nil
+	}
+	var c cached = l.ingest.Cache()
+	if l.state.Unique() {
+		c = l.state
+	}
+	for value := range c.CachedValues() {
+		if others--; others < 0 {
+			break
+		}
+		values = append(values, value)
+	}
+	slices.SortFunc(values, bytes.Compare)
+	return slices.DeleteFunc(slices.CompactFunc(values, bytes.Equal), c.AuditCached)
+}

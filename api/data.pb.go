@@ -1512,7 +1512,10 @@ type ScanRequest struct {
 	// See journal/indexes/exact-walks.md.
 	Inexact bool `protobuf:"varint,34,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	// Native protocol only. Unless 0, a base shard makes the rows of `index` from its records, and this identifies the definition.
-	RowsOf        uint64 `protobuf:"fixed64,35,opt,name=rows_of,json=rowsOf,proto3" json:"rows_of,omitempty"`
+	RowsOf uint64 `protobuf:"fixed64,35,opt,name=rows_of,json=rowsOf,proto3" json:"rows_of,omitempty"`
+	// Native protocol only, in the scan of a table from which the caller works out an index's rows. A base shard refuses it
+	// unless the table has this index. From format 7 on.
+	Assumes       *AssumedIndex `protobuf:"bytes,36,opt,name=assumes,proto3" json:"assumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,6 +1697,67 @@ func (x *ScanRequest) GetRowsOf() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetAssumes() *AssumedIndex {
+	if x != nil {
+		return x.Assumes
+	}
+	return nil
+}
+
+// AssumedIndex is an index as a caller's copy of the catalog has it.
+type AssumedIndex struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As `rows_of` of a ScanRequest.
+	Rows          uint64 `protobuf:"fixed64,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssumedIndex) Reset() {
+	*x = AssumedIndex{}
+	mi := &file_api_data_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssumedIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssumedIndex) ProtoMessage() {}
+
+func (x *AssumedIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssumedIndex.ProtoReflect.Descriptor instead.
+func (*AssumedIndex) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AssumedIndex) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AssumedIndex) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 // Follow asks for changes that the shards' leaders keep only in memory, and only while somebody asks. If some are gone,
 // as after a failover or resharding, the call fails with CURSOR_EXPIRED.
 type Follow struct {
@@ -1710,7 +1774,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1786,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1799,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{17}
+	return file_api_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Follow) GetTable() TableID {
@@ -1771,7 +1835,7 @@ type FollowPosition struct {
 
 func (x *FollowPosition) Reset() {
 	*x = FollowPosition{}
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1847,7 @@ func (x *FollowPosition) String() string {
 func (*FollowPosition) ProtoMessage() {}
 
 func (x *FollowPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1860,7 @@ func (x *FollowPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowPosition.ProtoReflect.Descriptor instead.
 func (*FollowPosition) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{18}
+	return file_api_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FollowPosition) GetShard() ShardID {
@@ -1833,7 +1897,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1909,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1922,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{19}
+	return file_api_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Followed) GetChanges() []*FollowedChange {
@@ -1902,7 +1966,7 @@ type FollowedChange struct {
 
 func (x *FollowedChange) Reset() {
 	*x = FollowedChange{}
-	mi := &file_api_data_proto_msgTypes[20]
+	mi := &file_api_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1978,7 @@ func (x *FollowedChange) String() string {
 func (*FollowedChange) ProtoMessage() {}
 
 func (x *FollowedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[20]
+	mi := &file_api_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1991,7 @@ func (x *FollowedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowedChange.ProtoReflect.Descriptor instead.
 func (*FollowedChange) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{20}
+	return file_api_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowedChange) GetKey() []byte {
@@ -1990,7 +2054,7 @@ type HashSpan struct {
 
 func (x *HashSpan) Reset() {
 	*x = HashSpan{}
-	mi := &file_api_data_proto_msgTypes[21]
+	mi := &file_api_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2066,7 @@ func (x *HashSpan) String() string {
 func (*HashSpan) ProtoMessage() {}
 
 func (x *HashSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[21]
+	mi := &file_api_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2079,7 @@ func (x *HashSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashSpan.ProtoReflect.Descriptor instead.
 func (*HashSpan) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{21}
+	return file_api_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HashSpan) GetFirst() uint64 {
@@ -2046,13 +2110,15 @@ type ScanReply struct {
 	LagMs *uint32 `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// Native protocol only: each row's encoded key, by which the pages of several shards are merged.
 	Keys [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
-	// As in QueryReply.
+	// These two are as in QueryReply.
 	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	StandbyMs   uint32 `protobuf:"varint,26,opt,name=standby_ms,json=standbyMs,proto3" json:"standby_ms,omitempty"`
 	// Only if they were asked for. The keys of the last may go on in the first of the next page.
 	Duplicates []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// Only if it was asked for.
 	Followed *Followed `protobuf:"bytes,24,opt,name=followed,proto3" json:"followed,omitempty"`
 	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
+	// In an `inexact` scan it says that the index is so far behind that the page may lack a row which has changed its value.
 	Inexact       bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2060,7 +2126,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_api_data_proto_msgTypes[22]
+	mi := &file_api_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2138,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[22]
+	mi := &file_api_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2151,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{22}
+	return file_api_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanReply) GetRecords() [][]byte {
@@ -2140,6 +2206,13 @@ func (x *ScanReply) GetKeys() [][]byte {
 func (x *ScanReply) GetForgottenMs() uint32 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *ScanReply) GetStandbyMs() uint32 {
+	if x != nil {
+		return x.StandbyMs
 	}
 	return 0
 }
@@ -2213,7 +2286,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_api_data_proto_msgTypes[23]
+	mi := &file_api_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2298,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[23]
+	mi := &file_api_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2311,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{23}
+	return file_api_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QueryRequest) GetTable() string {
@@ -2400,7 +2473,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_api_data_proto_msgTypes[24]
+	mi := &file_api_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2485,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[24]
+	mi := &file_api_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2498,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{24}
+	return file_api_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Bound) GetFields() []byte {
@@ -2462,6 +2535,8 @@ type QueryReply struct {
 	PreviousCursor string `protobuf:"bytes,275,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
 	// By so much the shard's memory fell short of `look_back_ms`.
 	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// Native protocol only. So much of `lag_ms` is that of a standby behind its primary, which is alike in all shards.
+	StandbyMs uint32 `protobuf:"varint,26,opt,name=standby_ms,json=standbyMs,proto3" json:"standby_ms,omitempty"`
 	// The pages of this count may miss or double a row that moves between them. That is so only during an upgrade.
 	Inexact bool `protobuf:"varint,25,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	// One for each field of `sum`: an exact decimal without an exponent, which may have more digits than a record's number.
@@ -2472,7 +2547,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_api_data_proto_msgTypes[25]
+	mi := &file_api_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2559,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[25]
+	mi := &file_api_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2572,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{25}
+	return file_api_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueryReply) GetRecords() [][]byte {
@@ -2563,6 +2638,13 @@ func (x *QueryReply) GetForgottenMs() uint32 {
 	return 0
 }
 
+func (x *QueryReply) GetStandbyMs() uint32 {
+	if x != nil {
+		return x.StandbyMs
+	}
+	return 0
+}
+
 func (x *QueryReply) GetInexact() bool {
 	if x != nil {
 		return x.Inexact
@@ -2595,7 +2677,7 @@ type NativeHello struct {
 
 func (x *NativeHello) Reset() {
 	*x = NativeHello{}
-	mi := &file_api_data_proto_msgTypes[26]
+	mi := &file_api_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2689,7 @@ func (x *NativeHello) String() string {
 func (*NativeHello) ProtoMessage() {}
 
 func (x *NativeHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[26]
+	mi := &file_api_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2702,7 @@ func (x *NativeHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeHello.ProtoReflect.Descriptor instead.
 func (*NativeHello) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{26}
+	return file_api_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NativeHello) GetCluster() uint64 {
@@ -2689,7 +2771,7 @@ type NativeRequest struct {
 
 func (x *NativeRequest) Reset() {
 	*x = NativeRequest{}
-	mi := &file_api_data_proto_msgTypes[27]
+	mi := &file_api_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2783,7 @@ func (x *NativeRequest) String() string {
 func (*NativeRequest) ProtoMessage() {}
 
 func (x *NativeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[27]
+	mi := &file_api_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2796,7 @@ func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
 func (*NativeRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{27}
+	return file_api_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NativeRequest) GetId() uint64 {
@@ -2855,7 +2937,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_api_data_proto_msgTypes[28]
+	mi := &file_api_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2949,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[28]
+	mi := &file_api_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2962,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{28}
+	return file_api_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AttestRequest) GetReplica() ReplicaID {
@@ -2912,7 +2994,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_api_data_proto_msgTypes[29]
+	mi := &file_api_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3006,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[29]
+	mi := &file_api_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3019,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{29}
+	return file_api_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Attestation) GetReplica() ReplicaID {
@@ -2988,7 +3070,7 @@ type Proviso struct {
 
 func (x *Proviso) Reset() {
 	*x = Proviso{}
-	mi := &file_api_data_proto_msgTypes[30]
+	mi := &file_api_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3082,7 @@ func (x *Proviso) String() string {
 func (*Proviso) ProtoMessage() {}
 
 func (x *Proviso) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[30]
+	mi := &file_api_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3095,7 @@ func (x *Proviso) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proviso.ProtoReflect.Descriptor instead.
 func (*Proviso) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{30}
+	return file_api_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Proviso) GetTerm() Term {
@@ -3063,7 +3145,7 @@ type NativeReply struct {
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[31]
+	mi := &file_api_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3157,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[31]
+	mi := &file_api_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3170,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{31}
+	return file_api_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -3202,7 +3284,7 @@ type Proviso_Follower struct {
 
 func (x *Proviso_Follower) Reset() {
 	*x = Proviso_Follower{}
-	mi := &file_api_data_proto_msgTypes[33]
+	mi := &file_api_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3296,7 @@ func (x *Proviso_Follower) String() string {
 func (*Proviso_Follower) ProtoMessage() {}
 
 func (x *Proviso_Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[33]
+	mi := &file_api_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3309,7 @@ func (x *Proviso_Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proviso_Follower.ProtoReflect.Descriptor instead.
 func (*Proviso_Follower) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_data_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Proviso_Follower) GetReplica() ReplicaID {
@@ -3413,7 +3495,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xe6\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x9d\x05\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -3439,7 +3521,11 @@ const file_api_data_proto_rawDesc = "" +
 	"\vmax_checked\x18! \x01(\rR\n" +
 	"maxChecked\x12\x18\n" +
 	"\ainexact\x18\" \x01(\bR\ainexact\x12\x17\n" +
-	"\arows_of\x18# \x01(\x06R\x06rowsOf\"v\n" +
+	"\arows_of\x18# \x01(\x06R\x06rowsOf\x125\n" +
+	"\aassumes\x18$ \x01(\v2\x1b.ledgerline.v1.AssumedIndexR\aassumes\"6\n" +
+	"\fAssumedIndex\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x06R\x04rows\"v\n" +
 	"\x06Follow\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x06R\x06reader\x121\n" +
@@ -3462,7 +3548,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\x85\x03\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xa4\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -3471,7 +3557,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12\x1a\n" +
 	"\x06lag_ms\x18\x15 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x12\n" +
 	"\x04keys\x18\x16 \x03(\fR\x04keys\x12!\n" +
-	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x129\n" +
+	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x1d\n" +
+	"\n" +
+	"standby_ms\x18\x1a \x01(\rR\tstandbyMs\x129\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
 	"duplicates\x123\n" +
@@ -3508,7 +3596,7 @@ const file_api_data_proto_rawDesc = "" +
 	"consistent\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xd8\x02\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xf7\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -3519,7 +3607,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
 	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursor\x12!\n" +
-	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x18\n" +
+	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x1d\n" +
+	"\n" +
+	"standby_ms\x18\x1a \x01(\rR\tstandbyMs\x12\x18\n" +
 	"\ainexact\x18\x19 \x01(\bR\ainexact\x12\x12\n" +
 	"\x04sums\x18< \x03(\tR\x04sumsB\t\n" +
 	"\a_lag_ms\"~\n" +
@@ -3615,7 +3705,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),             // 0: ledgerline.v1.Error.Code
 	(Error_Reason)(0),           // 1: ledgerline.v1.Error.Reason
@@ -3637,39 +3727,40 @@ var file_api_data_proto_goTypes = []any{
 	(*TransactGetRequest)(nil),  // 17: ledgerline.v1.TransactGetRequest
 	(*TransactGetReply)(nil),    // 18: ledgerline.v1.TransactGetReply
 	(*ScanRequest)(nil),         // 19: ledgerline.v1.ScanRequest
-	(*Follow)(nil),              // 20: ledgerline.v1.Follow
-	(*FollowPosition)(nil),      // 21: ledgerline.v1.FollowPosition
-	(*Followed)(nil),            // 22: ledgerline.v1.Followed
-	(*FollowedChange)(nil),      // 23: ledgerline.v1.FollowedChange
-	(*HashSpan)(nil),            // 24: ledgerline.v1.HashSpan
-	(*ScanReply)(nil),           // 25: ledgerline.v1.ScanReply
-	(*QueryRequest)(nil),        // 26: ledgerline.v1.QueryRequest
-	(*Bound)(nil),               // 27: ledgerline.v1.Bound
-	(*QueryReply)(nil),          // 28: ledgerline.v1.QueryReply
-	(*NativeHello)(nil),         // 29: ledgerline.v1.NativeHello
-	(*NativeRequest)(nil),       // 30: ledgerline.v1.NativeRequest
-	(*AttestRequest)(nil),       // 31: ledgerline.v1.AttestRequest
-	(*Attestation)(nil),         // 32: ledgerline.v1.Attestation
-	(*Proviso)(nil),             // 33: ledgerline.v1.Proviso
-	(*NativeReply)(nil),         // 34: ledgerline.v1.NativeReply
-	nil,                         // 35: ledgerline.v1.TransactReply.TokensEntry
-	(*Proviso_Follower)(nil),    // 36: ledgerline.v1.Proviso.Follower
-	(*Condition)(nil),           // 37: ledgerline.v1.Condition
-	(*Action)(nil),              // 38: ledgerline.v1.Action
-	(*Duplicate)(nil),           // 39: ledgerline.v1.Duplicate
-	(*ShardChangesRequest)(nil), // 40: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 41: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 42: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 43: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 44: ledgerline.v1.ChangesReply
+	(*AssumedIndex)(nil),        // 20: ledgerline.v1.AssumedIndex
+	(*Follow)(nil),              // 21: ledgerline.v1.Follow
+	(*FollowPosition)(nil),      // 22: ledgerline.v1.FollowPosition
+	(*Followed)(nil),            // 23: ledgerline.v1.Followed
+	(*FollowedChange)(nil),      // 24: ledgerline.v1.FollowedChange
+	(*HashSpan)(nil),            // 25: ledgerline.v1.HashSpan
+	(*ScanReply)(nil),           // 26: ledgerline.v1.ScanReply
+	(*QueryRequest)(nil),        // 27: ledgerline.v1.QueryRequest
+	(*Bound)(nil),               // 28: ledgerline.v1.Bound
+	(*QueryReply)(nil),          // 29: ledgerline.v1.QueryReply
+	(*NativeHello)(nil),         // 30: ledgerline.v1.NativeHello
+	(*NativeRequest)(nil),       // 31: ledgerline.v1.NativeRequest
+	(*AttestRequest)(nil),       // 32: ledgerline.v1.AttestRequest
+	(*Attestation)(nil),         // 33: ledgerline.v1.Attestation
+	(*Proviso)(nil),             // 34: ledgerline.v1.Proviso
+	(*NativeReply)(nil),         // 35: ledgerline.v1.NativeReply
+	nil,                         // 36: ledgerline.v1.TransactReply.TokensEntry
+	(*Proviso_Follower)(nil),    // 37: ledgerline.v1.Proviso.Follower
+	(*Condition)(nil),           // 38: ledgerline.v1.Condition
+	(*Action)(nil),              // 39: ledgerline.v1.Action
+	(*Duplicate)(nil),           // 40: ledgerline.v1.Duplicate
+	(*ShardChangesRequest)(nil), // 41: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 42: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 43: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 44: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 45: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
 	1,  // 1: ledgerline.v1.Error.reason:type_name -> ledgerline.v1.Error.Reason
 	3,  // 2: ledgerline.v1.Error.others:type_name -> ledgerline.v1.Error
 	2,  // 3: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
-	37, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
-	38, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
+	38, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
+	39, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
 	6,  // 6: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 7: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
 	7,  // 8: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
@@ -3681,67 +3772,68 @@ var file_api_data_proto_depIdxs = []int32{
 	3,  // 14: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
 	4,  // 15: ledgerline.v1.TransactRequest.writes:type_name -> ledgerline.v1.WriteRequest
 	5,  // 16: ledgerline.v1.TransactReply.results:type_name -> ledgerline.v1.WriteReply
-	35, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
+	36, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
 	6,  // 18: ledgerline.v1.TransactGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 19: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
-	37, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
-	24, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
-	20, // 22: ledgerline.v1.ScanRequest.follow:type_name -> ledgerline.v1.Follow
-	21, // 23: ledgerline.v1.Follow.from:type_name -> ledgerline.v1.FollowPosition
-	23, // 24: ledgerline.v1.Followed.changes:type_name -> ledgerline.v1.FollowedChange
-	21, // 25: ledgerline.v1.Followed.to:type_name -> ledgerline.v1.FollowPosition
-	39, // 26: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
-	22, // 27: ledgerline.v1.ScanReply.followed:type_name -> ledgerline.v1.Followed
-	27, // 28: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	27, // 29: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	37, // 30: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	4,  // 31: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 32: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	19, // 33: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	26, // 34: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	31, // 35: ledgerline.v1.NativeRequest.attest:type_name -> ledgerline.v1.AttestRequest
-	40, // 36: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	41, // 37: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	13, // 38: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
-	15, // 39: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
-	17, // 40: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	36, // 41: ledgerline.v1.Proviso.followers:type_name -> ledgerline.v1.Proviso.Follower
-	3,  // 42: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 43: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 44: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	25, // 45: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	28, // 46: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	33, // 47: ledgerline.v1.NativeReply.proviso:type_name -> ledgerline.v1.Proviso
-	32, // 48: ledgerline.v1.NativeReply.attestation:type_name -> ledgerline.v1.Attestation
-	42, // 49: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	12, // 50: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	16, // 51: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
-	18, // 52: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	4,  // 53: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 54: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 55: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 56: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	15, // 57: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
-	17, // 58: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
-	19, // 59: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	26, // 60: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	43, // 61: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	43, // 62: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 63: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 64: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 65: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 66: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	16, // 67: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
-	18, // 68: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
-	25, // 69: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	28, // 70: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	44, // 71: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	44, // 72: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	63, // [63:73] is the sub-list for method output_type
-	53, // [53:63] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	38, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
+	25, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
+	21, // 22: ledgerline.v1.ScanRequest.follow:type_name -> ledgerline.v1.Follow
+	20, // 23: ledgerline.v1.ScanRequest.assumes:type_name -> ledgerline.v1.AssumedIndex
+	22, // 24: ledgerline.v1.Follow.from:type_name -> ledgerline.v1.FollowPosition
+	24, // 25: ledgerline.v1.Followed.changes:type_name -> ledgerline.v1.FollowedChange
+	22, // 26: ledgerline.v1.Followed.to:type_name -> ledgerline.v1.FollowPosition
+	40, // 27: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
+	23, // 28: ledgerline.v1.ScanReply.followed:type_name -> ledgerline.v1.Followed
+	28, // 29: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	28, // 30: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	38, // 31: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 32: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 33: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	19, // 34: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	27, // 35: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	32, // 36: ledgerline.v1.NativeRequest.attest:type_name -> ledgerline.v1.AttestRequest
+	41, // 37: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	42, // 38: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	13, // 39: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	15, // 40: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	17, // 41: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	37, // 42: ledgerline.v1.Proviso.followers:type_name -> ledgerline.v1.Proviso.Follower
+	3,  // 43: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 44: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 45: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	26, // 46: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	29, // 47: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	34, // 48: ledgerline.v1.NativeReply.proviso:type_name -> ledgerline.v1.Proviso
+	33, // 49: ledgerline.v1.NativeReply.attestation:type_name -> ledgerline.v1.Attestation
+	43, // 50: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	12, // 51: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	16, // 52: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	18, // 53: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 54: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 55: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 56: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 57: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	15, // 58: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	17, // 59: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	19, // 60: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	27, // 61: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	44, // 62: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	44, // 63: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 64: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 65: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 66: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 67: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	16, // 68: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	18, // 69: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	26, // 70: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	29, // 71: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	45, // 72: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	45, // 73: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	64, // [64:74] is the sub-list for method output_type
+	54, // [54:64] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -3756,15 +3848,15 @@ func file_api_data_proto_init() {
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -497,6 +497,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.MaxChecked = m.MaxChecked
 	r.Inexact = m.Inexact
 	r.RowsOf = m.RowsOf
+	r.Assumes = m.Assumes.CloneVT()
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -525,6 +526,24 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 }
 
 func (m *ScanRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AssumedIndex) CloneVT() *AssumedIndex {
+	if m == nil {
+		return (*AssumedIndex)(nil)
+	}
+	r := new(AssumedIndex)
+	r.Name = m.Name
+	r.Rows = m.Rows
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AssumedIndex) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -680,6 +699,7 @@ func (m *ScanReply) CloneVT() *ScanReply {
 	r.StoppedEarly = m.StoppedEarly
 	r.Count = m.Count
 	r.ForgottenMs = m.ForgottenMs
+	r.StandbyMs = m.StandbyMs
 	r.Followed = m.Followed.CloneVT()
 	r.Inexact = m.Inexact
 	if rhs := m.Records; rhs != nil {
@@ -832,6 +852,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r.Count = m.Count
 	r.PreviousCursor = m.PreviousCursor
 	r.ForgottenMs = m.ForgottenMs
+	r.StandbyMs = m.StandbyMs
 	r.Inexact = m.Inexact
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -1745,6 +1766,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	if this.RowsOf != that.RowsOf {
 		return false
 	}
+	if !this.Assumes.EqualVT(that.Assumes) {
+		return false
+	}
 	if this.Bulk != that.Bulk {
 		return false
 	}
@@ -1756,6 +1780,28 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 
 func (this *ScanRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ScanRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *AssumedIndex) EqualVT(that *AssumedIndex) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.Rows != that.Rows {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *AssumedIndex) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AssumedIndex)
 	if !ok {
 		return false
 	}
@@ -2003,6 +2049,9 @@ func (this *ScanReply) EqualVT(that *ScanReply) bool {
 	if this.Inexact != that.Inexact {
 		return false
 	}
+	if this.StandbyMs != that.StandbyMs {
+		return false
+	}
 	if len(this.Duplicates) != len(that.Duplicates) {
 		return false
 	}
@@ -2206,6 +2255,9 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 		return false
 	}
 	if this.Inexact != that.Inexact {
+		return false
+	}
+	if this.StandbyMs != that.StandbyMs {
 		return false
 	}
 	if len(this.Sums) != len(that.Sums) {
@@ -3708,6 +3760,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.Assumes != nil {
+		size, err := m.Assumes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.RowsOf != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RowsOf))
@@ -3879,6 +3943,52 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Table)
 		copy(dAtA[i:], m.Table)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Table)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *AssumedIndex) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AssumedIndex) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AssumedIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rows != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Rows))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4226,6 +4336,13 @@ func (m *ScanReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
+	}
+	if m.StandbyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Inexact {
 		i--
@@ -4660,6 +4777,13 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.StandbyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Inexact {
 		i--
@@ -5886,11 +6010,32 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.RowsOf != 0 {
 		n += 10
 	}
+	if m.Assumes != nil {
+		l = m.Assumes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Bulk {
 		n += 3
 	}
 	if m.Duplicates {
 		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *AssumedIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rows != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6066,6 +6211,9 @@ func (m *ScanReply) SizeVT() (n int) {
 	if m.Inexact {
 		n += 3
 	}
+	if m.StandbyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandbyMs))
+	}
 	if len(m.Duplicates) > 0 {
 		for _, e := range m.Duplicates {
 			l = e.SizeVT()
@@ -6226,6 +6374,9 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.Inexact {
 		n += 3
+	}
+	if m.StandbyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandbyMs))
 	}
 	if len(m.Sums) > 0 {
 		for _, s := range m.Sums {
@@ -9770,6 +9921,42 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RowsOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Assumes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Assumes == nil {
+				m.Assumes = &AssumedIndex{}
+			}
+			if err := m.Assumes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)
@@ -9810,6 +9997,103 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Duplicates = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *AssumedIndex) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AssumedIndex: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AssumedIndex: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Name = stringValue
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rows", wireType)
+			}
+			m.Rows = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rows = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10840,6 +11124,25 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Inexact = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyMs", wireType)
+			}
+			m.StandbyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 275:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)
@@ -11930,6 +12233,25 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Inexact = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyMs", wireType)
+			}
+			m.StandbyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sums", wireType)

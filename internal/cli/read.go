@@ -120,7 +120,10 @@ func scanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.show(newPage(result), func() { r.page(result, "") })
+		if len(args) == 1 && result.Lag == 0 { // A table lags only on a standby.
+			return r.show(newPage(result), func() { r.page(result, "") })
+		}
+		return r.showWithLag(result)
 	})
 }
 
@@ -129,10 +132,10 @@ func fillPage(ctx context.Context, read func(context.Context, client.Scan) (clie
 ) (_ client.Page, err error) {
 	limit := schema.PageLimit(uint32(min(s.Limit, schema.MaxLimit)))
 	for err == nil && page.StoppedEarly {
-		rows := page.Rows
+		rows, behind := page.Rows, page.Lag
 		s.Cursor, s.Limit = page.Cursor, limit-len(rows)
 		page, err = read(ctx, s)
-		page.Rows = slices.Concat(rows, page.Rows)
+		page.Rows, page.Lag = slices.Concat(rows, page.Rows), max(behind, page.Lag)
 	}
 	return page, err
 }
@@ -240,15 +243,19 @@ func queryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var lagMS *uint32
-		if result.LagKnown {
-			lagMS = new(uint32(result.Lag.Milliseconds()))
-		}
-		return r.show(struct {
-			page
-			LagMS *uint32 `json:"lag_ms"`
-		}{newPage(result), lagMS}, func() { r.page(result, ", lag "+lag(lagMS)) })
+		return r.showWithLag(result)
 	})
+}
+
+func (p printer) showWithLag(result client.Page) error {
+	var lagMS *uint32
+	if result.LagKnown {
+		lagMS = new(uint32(result.Lag.Milliseconds()))
+	}
+	return p.show(struct {
+		page
+		LagMS *uint32 `json:"lag_ms"`
+	}{newPage(result), lagMS}, func() { p.page(result, ", lag "+lag(lagMS)) })
 }
 
 func (r *remote) bound(inclusive, exclusive []string) (client.Bound, error) {

@@ -113,7 +113,8 @@ func sparse(s shell) {
 	s.ok("import sparse rows.jsonl", ``)
 	s.ok("index create sparse by_m --partition m --shards 1", `ready`)
 	s.ok("query sparse by_m m=1 --filter vip=true", `0 rows.*stopped early; for more`)
-	s.ok("scan sparse by_m --filter n=4999", `4999.*\(1 row\)`)
+	s.ok("scan sparse by_m --filter n=4999", `4999.*\(1 row, lag \d.*\)`)
+	s.ok("scan sparse by_m --inexact --json", `"lag_ms": ?\d`)
 }
 
 func messages(s shell) {

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/network/lookback"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -555,7 +556,13 @@ func (c *call) rowsOfScan(r *reading, q *api.ScanRequest, tokens []string) nextR
 	}
 	return func(limit, maxBytes uint32) (rows, error) {
 		q.Limit, q.MaxBytes = limit, maxBytes
-		reply, err := scan(c.ctx, q)
+		var reply *api.ScanReply
+		err := lookback.Insist(c.ctx, func() (err error) {
+			if reply, err = scan(c.ctx, q); reply.GetInexact() { // This protocol has no way to say so.
+				return lookback.ErrFellShort
+			}
+			return err
+		})
 		if len(q.Tokens) > 0 && !r.global() && asError(err).GetReason() == api.Error_NEEDS_UPGRADE {
 			// Before data format 5 a scan takes no tokens. A table's own shards reflect their writes anyway.
 			q.Tokens = nil

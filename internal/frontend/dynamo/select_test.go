@@ -19,7 +19,7 @@ import (
 type folding struct{ *fake }
 
 func (f folding) Query(context.Context, *api.QueryRequest) (*api.QueryReply, error) {
-	return &api.QueryReply{Records: [][]byte{f.item}}, nil
+	return &api.QueryReply{Records: [][]byte{f.item}, LagMs: new(uint32)}, nil
 }
 
 func TestASelectOfTwoSpellingsOfOneValueReturnsItsRowOnce(t *testing.T) {
@@ -77,7 +77,7 @@ type swapping struct{ *fake }
 func (swapping) Query(_ context.Context, q *api.QueryRequest) (*api.QueryReply, error) {
 	asked, _ := record.Doc(q.Match).Get("tag")
 	row := record.Doc{}.With("pk", asked).With("sk", record.Int(1)).With("tag", record.Text("t"))
-	return &api.QueryReply{Records: [][]byte{row}}, nil
+	return &api.QueryReply{Records: [][]byte{row}, LagMs: new(uint32)}, nil
 }
 
 func (swapping) TransactGet(_ context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
@@ -147,5 +147,43 @@ func TestASelectOfManyValuesAdvancesHoweverSlowItsQueriesAre(t *testing.T) {
 			}
 			t.Errorf("%+v has had %d items, and has not ended", c, items)
 		})
+	}
+}
+
+// backlogged has an index that lacks its item, and cannot look back for it, until some time.
+type backlogged struct {
+	*fake
+	until time.Time
+}
+
+func (f backlogged) Query(context.Context, *api.QueryRequest) (*api.QueryReply, error) {
+	if time.Now().Before(f.until) {
+		return &api.QueryReply{LagMs: new(uint32(5000)), ForgottenMs: 60_000}, nil
+	}
+	return &api.QueryReply{Records: [][]byte{f.item}, LagMs: new(uint32)}, nil
+}
+
+func (f backlogged) Scan(ctx context.Context, q *api.ScanRequest) (*api.ScanReply, error) {
+	if time.Now().Before(f.until) {
+		return &api.ScanReply{LagMs: new(uint32(5000)), Inexact: true}, nil
+	}
+	return f.fake.Scan(ctx, q)
+}
+
+func TestAReplyOfAnIndexThatCannotLookBackWaitsOrFails(t *testing.T) {
+	for _, c := range [][2]string{
+		{"Scan", `{"TableName": "orders", "IndexName": "global"}`},
+		{"ExecuteStatement", `{"Statement": "SELECT * FROM orders.global"}`},
+		{"ExecuteStatement", `{"Statement": "SELECT * FROM orders.global WHERE tag IN ['t', 'u']"}`},
+	} {
+		for backlog, want := range map[time.Duration]string{time.Second: `"pk"`, time.Minute: "ServiceUnavailable"} {
+			synctest.Test(t, func(t *testing.T) {
+				w := httptest.NewRecorder()
+				Serve(t.Context(), backlogged{newFake(t), time.Now().Add(backlog)}, nil, w, newCall(t.Context(), c[0]), []byte(c[1]), func() {})
+				if !strings.Contains(w.Body.String(), want) {
+					t.Errorf("%s, behind for %v, got %s", c[1], backlog, w.Body)
+				}
+			})
+		}
 	}
 }

@@ -60,7 +60,9 @@ func (c *call) rowsOfValues(s *selection) nextRows {
 			}
 			s.plans = append(s.plans, p)
 		}
-		err := lookback.Read(c.ctx, lookback.Quick, func(try *lookback.Try) error { return c.fillSelection(s, try) })
+		err := lookback.Insist(c.ctx, func() error {
+			return lookback.Read(c.ctx, lookback.Quick, func(try *lookback.Try) error { return c.fillSelection(s, try) })
+		})
 		if asError(err).GetReason() == api.Error_NEEDS_UPGRADE { // Before data format 5 no shard looks back.
 			err = c.fillSelection(s, nil)
 		}
@@ -93,7 +95,7 @@ func (c *call) fillSelection(s *selection, try *lookback.Try) error {
 				return l.err
 			}
 			if l.request.LookBackMs > 0 {
-				try.Note(l.request.LookBackMs, l.reply.LagMs, l.reply.ForgottenMs)
+				try.Note(l.request.LookBackMs, l.reply)
 			}
 		}
 	}

@@ -133,6 +133,8 @@ const (
 
 // The features of format 7.
 const (
+	// AssumedIndexes lets the scans of a census name the index that they count for.
+	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
 )

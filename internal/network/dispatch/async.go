@@ -74,7 +74,7 @@ func (d *Dispatcher) StartQuery(c Caller, req *api.QueryRequest, callback func(*
 	if err := d.admit(); err != nil {
 		return err
 	}
-	if countsAllPages(req) {
+	if countsAllPages(req) || d.wouldLoseInexact(req) {
 		go callAside(d, c, d.Query, req, time.Now(), callback)
 		return nil
 	}

@@ -97,11 +97,7 @@ func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryRep
 // indexOf returns the index that a query names.
 func (d *Dispatcher) indexOf(ctx context.Context, req *api.QueryRequest) (x *schema.Index, local bool, _ error) {
 	if err := d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) (err error) {
-		_, x, err = d.readyIndex(view, req.Table, req.Index)
-		if local = errors.Is(err, errAtBase); local {
-			table := view.TableNamed(req.Table)
-			x, err = schema.NewIndex(table, topology.LocalIndexNamed(table, req.Index).Definition), nil
-		}
+		x, local, err = d.compiledIndex(view, req.Table, req.Index)
 		return err
 	}); err != nil {
 		return nil, false, WithCause(ctx, err)
@@ -109,8 +105,20 @@ func (d *Dispatcher) indexOf(ctx context.Context, req *api.QueryRequest) (x *sch
 	return x, local, nil
 }
 
+// compiledIndex returns an index that answers queries, whether it is local or not.
+func (d *Dispatcher) compiledIndex(view *topology.View, tableName, name string) (x *schema.Index, local bool, err error) {
+	if _, x, err = d.readyIndex(view, tableName, name); !errors.Is(err, errAtBase) {
+		return x, false, err
+	}
+	table := view.TableNamed(tableName)
+	return schema.NewIndex(table, topology.LocalIndexNamed(table, name).Definition), true, nil
+}
+
 // census begins the census for a query of an index, or goes on with it. That of a local index reads only one partition.
 func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
+	if err := d.refreshIfLacking(b.context(), version.AssumedIndexes); err != nil {
+		return nil, err
+	}
 	x, local, err := d.indexOf(b.context(), req)
 	if err != nil {
 		return nil, err
@@ -132,7 +140,8 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 		at.Walk = req.Cursor
 	}
 	lagMs := new(uint32)
-	count := d.censusOfTable(p, p.RowsOf, &api.ScanRequest{Table: req.Table, Filter: req.Where()}, lagMs)
+	assumed := &api.AssumedIndex{Name: req.Index, Rows: x.RowsIdentity()}
+	count := d.censusOfTable(p, p.RowsOf, &api.ScanRequest{Table: req.Table, Filter: req.Where()}, assumed, lagMs)
 	if local {
 		count = d.censusOfPartition(p, req, lagMs)
 	}
@@ -190,7 +199,10 @@ func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest, la
 	}
 }
 
-func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint64, table *api.ScanRequest, lagMs *uint32) countPage {
+// censusOfTable works out the rows by this copy of the catalog, so its scans name the index that they assume. Shards that
+// are too old to check that leave it to the caller, which must have read the catalog.
+func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint64, table *api.ScanRequest, assumed *api.AssumedIndex, lagMs *uint32,
+) countPage {
 	charged := 0 // Each page takes the memory of the last.
 	return func(ctx context.Context, cursor []byte) (schema.Tally, []byte, error) {
 		asked := table.CloneVT()
@@ -199,7 +211,7 @@ func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint6
 		if err != nil {
 			return schema.Tally{}, nil, err
 		}
-		s.charged = charged
+		s.charged, s.assumes = charged, assumed
 		page, err := s.read(ctx)
 		charged, *lagMs = s.charged, max(*lagMs, page.GetLagMs())
 		rows, ambiguous := rowsOfAll(p, rowsOf, page.GetRecords())
@@ -231,7 +243,8 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 		table.Segment, table.Segments = s.req.Segment, s.req.Segments
 	}
 	lagMs := new(uint32)
-	total, inTable, err := addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table, lagMs))
+	assumed := &api.AssumedIndex{Name: s.req.Index, Rows: s.order.RowsIdentity()}
+	total, inTable, err := addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table, assumed, lagMs))
 	if err != nil {
 		return nil, err
 	}

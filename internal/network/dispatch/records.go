@@ -114,6 +114,9 @@ func getLocator(req *api.GetRequest) locator {
 
 // Query reads one page from an index, or from a partition of the table.
 func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	if d.wouldLoseInexact(req) {
+		_ = d.Refresh(ctx) // Without the catalog the page is still right, or is refused.
+	}
 	if countsAllPages(req) {
 		return d.count(ctx, req)
 	}

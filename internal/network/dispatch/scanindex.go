@@ -22,7 +22,7 @@ import (
 const askStep = 4
 
 // readSmallIndex spares a scan the reading of a large table for a few rows. One page of an index is exact, so if that holds
-// all of it, that is the answer. Otherwise, or if the index does not answer soon, the result is nil.
+// all of it, that is the answer. Otherwise, or if the index does not answer soon and exactly, the result is nil.
 func (s *scan) readSmallIndex(ctx context.Context) *api.ScanReply {
 	if r := s.req; !s.at.readsTable || s.order.Local() || len(r.Cursor)+len(r.After) > 0 || r.Segments > 1 || r.Count {
 		return nil
@@ -38,7 +38,7 @@ func (s *scan) readSmallIndex(ctx context.Context) *api.ScanReply {
 	try.inTableOrder = true
 	ended, err := try.step(ctx)
 	s.charged = try.charged // The table's page takes the place of this one.
-	if err != nil || !ended || try.page.LagMs == nil {
+	if err != nil || !ended || try.page.LagMs == nil || try.page.Inexact {
 		return nil
 	}
 	return try.page
@@ -79,6 +79,7 @@ func (s *scan) sortAsInTable(rows []scanRow) {
 }
 
 // readAmidMoves is readAtOnce, but lacks no row that moves from one shard to another.
+// If the index is too far behind to make sure of that, the page says that it is inexact.
 func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byte, _ error) {
 	if len(s.parts) == 1 || s.order.Local() || version.Lacks(s.View().Format, version.MovedRows) {
 		return s.readAtOnce(ctx)
@@ -93,6 +94,9 @@ func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byt
 		return err
 	})
 	s.try = nil
+	if lookback.FellShort(err) {
+		s.page.Inexact, err = true, nil
+	}
 	return rows, horizon, err
 }
 

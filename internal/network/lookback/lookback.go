@@ -9,6 +9,7 @@ package lookback
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -45,8 +46,16 @@ func (t *Try) Ms() uint32 {
 	return uint32(min(t.margin+2*time.Since(t.began), schema.MaxLookBack).Milliseconds())
 }
 
+// Reply is an index shard's answer to a query or a scan.
+type Reply interface {
+	// ShardLagMs is how far the shard is behind its own table, or nil if that is unknown.
+	ShardLagMs() *uint32
+	GetForgottenMs() uint32
+}
+
 // Note must be told of each reply, with the Ms of its request.
-func (t *Try) Note(askedMs uint32, lagMs *uint32, forgottenMs uint32) {
+func (t *Try) Note(askedMs uint32, reply Reply) {
+	lagMs, forgottenMs := reply.ShardLagMs(), reply.GetForgottenMs()
 	switch {
 	case t == nil:
 	case lagMs == nil:
@@ -58,11 +67,15 @@ func (t *Try) Note(askedMs uint32, lagMs *uint32, forgottenMs uint32) {
 	}
 }
 
+// ErrFellShort says that the last try may lack a row that has left one shard, and has yet to reach another.
+var ErrFellShort = api.Errorf(api.Error_UNAVAILABLE, "a shard of the index is too far behind to tell where the rows are "+
+	"whose indexed values have changed; try again later, or read the table")
+
 // Read makes tries until one has looked back far enough. Only that one's pages are to be used.
 // The first looks back by a margin, Quick or Slow.
 //
-// A shard that is not healthy must not stop the reply, so a lag that is unknown, or both unhealthy and beyond the
-// shards' memory, ends the tries too. The reply reports that lag, which covers any row that a move has yet to bring.
+// A lag that is unknown, or both unhealthy and beyond the shards' memory, may last. Read then returns ErrFellShort at once,
+// since its caller may have another way: to read the table, or to call the last try's pages inexact. One that has none can Insist.
 func Read(ctx context.Context, margin time.Duration, read func(*Try) error) error {
 	for pause := firstPause; ; {
 		try := Try{began: time.Now(), margin: margin, asked: math.MaxInt64, covered: math.MaxInt64}
@@ -70,20 +83,45 @@ func Read(ctx context.Context, margin time.Duration, read func(*Try) error) erro
 			return err
 		}
 		switch {
-		case try.lag < try.covered, try.lagUnknown:
+		case try.lagUnknown:
+			return ErrFellShort
+		case try.lag < try.covered:
 			return nil
 		case try.lag >= try.asked && margin < schema.MaxLookBack:
 			margin = min(2*(margin+try.lag-try.asked), schema.MaxLookBack)
 			continue
 		case try.lag > healthyLag:
-			return nil
+			return ErrFellShort
 		}
-		select {
-		case <-time.After(pause):
-			pause = min(2*pause, Quick)
-		case <-ctx.Done():
+		if !wait(ctx, &pause) {
 			return api.Errorf(api.Error_UNAVAILABLE, "records change their indexed values faster than a page can follow; "+
 				"try again, or with a smaller limit")
 		}
+	}
+}
+
+// Insist repeats a reading for as long as it falls short, and there is time.
+func Insist(ctx context.Context, read func() error) error {
+	for pause := firstPause; ; {
+		if err := read(); !FellShort(err) || !wait(ctx, &pause) {
+			return err
+		}
+	}
+}
+
+// FellShort tells ErrFellShort from other errors of its code, which errors.Is would not.
+func FellShort(err error) bool {
+	refusal, _ := errors.AsType[*api.Error](err)
+	return refusal == ErrFellShort
+}
+
+// wait makes the next pause longer. It reports whether there is time left.
+func wait(ctx context.Context, pause *time.Duration) bool {
+	select {
+	case <-time.After(*pause):
+		*pause = min(2**pause, Quick)
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }

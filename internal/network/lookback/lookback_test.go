@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 func TestATryIsRepeatedOnlyIfSomeShardDidNotLookBackToItsStart(t *testing.T) {
@@ -19,7 +21,7 @@ func TestATryIsRepeatedOnlyIfSomeShardDidNotLookBackToItsStart(t *testing.T) {
 				for range 20 {
 					asked := try.Ms()
 					time.Sleep(c.call)
-					try.Note(asked, &c.lagMs, forgottenMs)
+					try.Note(asked, &api.ScanReply{LagMs: &c.lagMs, ForgottenMs: forgottenMs})
 					forgottenMs = 0
 				}
 				tries++

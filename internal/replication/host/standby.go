@@ -67,15 +67,21 @@ func isClientsRetry(req *wire.Request) bool {
 
 // withLag returns a copy, since several requests may share a reply.
 func withLag(reply *wire.Reply, add func(ownMs *uint32) *uint32) *wire.Reply {
+	raise := func(lagMs **uint32, standbyMs *uint32) {
+		if own := *lagMs; own != nil {
+			*lagMs = add(own)
+			*standbyMs = **lagMs - min(*own, **lagMs)
+		}
+	}
 	switch reply = reply.CloneVT(); {
 	case reply.GetError().GetCode() == api.Error_NOT_FOUND:
 		reply.Error.LagMs = add(new(uint32))
 	case reply.GetGet() != nil:
 		reply.GetGet().LagMs = add(new(uint32))
 	case reply.GetQuery() != nil:
-		reply.GetQuery().LagMs = add(reply.GetQuery().LagMs)
+		raise(&reply.GetQuery().LagMs, &reply.GetQuery().StandbyMs)
 	case reply.GetScan() != nil:
-		reply.GetScan().LagMs = add(reply.GetScan().LagMs)
+		raise(&reply.GetScan().LagMs, &reply.GetScan().StandbyMs)
 	}
 	return reply
 }

@@ -82,7 +82,7 @@ func (m *machine) orderNamed(index string) (order, error) {
 // orderOfRows is for the scan of an index that reads the table. The caller's catalog may have an index that is gone.
 func (m *machine) orderOfRows(index string, identity uint64) (order, error) {
 	o := order{Index: m.primary, prefix: []byte{recordPrefix}}
-	if local, err := m.orderNamed(index); err == nil && local.local {
+	if local, err := m.orderNamed(index); err == nil && local.local && local.RowsIdentity() == identity {
 		o.rowsOf = local.Index
 	}
 	for _, b := range m.builds {

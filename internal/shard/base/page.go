@@ -118,6 +118,9 @@ func (m *machine) planOf(s *api.ScanRequest, q *api.QueryRequest) (o order, p *s
 	} else {
 		o, err = m.orderNamed(cmp.Or(s.GetIndex(), q.GetIndex()))
 	}
+	if assumed := s.GetAssumes(); err == nil && assumed != nil {
+		_, err = m.orderOfRows(assumed.Name, assumed.Rows)
+	}
 	switch {
 	case err != nil:
 	case s == nil:

@@ -2,8 +2,10 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -47,4 +49,19 @@ func TestAQueryOfAPartitionSaysWhenItHasStoppedEarly(t *testing.T) {
 	s.expect(len(first.Records) == 0 && first.StoppedEarly, "the first page is %v", first)
 	second := query(&api.QueryRequest{Filter: onlyLast, Cursor: first.Cursor})
 	s.expect(len(second.Records) == 1 && !second.StoppedEarly && second.Cursor == "", "the second page is %v", second)
+}
+
+func TestAScanThatAssumesAnIndexIsRefusedUnlessTheTableHasIt(t *testing.T) {
+	s := begin(t)
+	s.open("ann", 1).succeeds()
+	orders := s.ready(openOrders())
+	rows := schema.NewIndex(s.table, orders.Definition).RowsIdentity()
+	scan := func(name string, rows uint64) *call {
+		return s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{Assumes: &api.AssumedIndex{Name: name, Rows: rows}}}})
+	}
+	s.expect(len(scan(orders.Name, rows).succeeds().reply.GetScan().Records) == 1, "the scan lacks the record")
+	scan(orders.Name, rows+2).gets(api.Error_SHARD_GONE)
+	orders.becomes(api.Index_DROPPING)
+	s.Run(5 * time.Second)
+	scan(orders.Name, rows).gets(api.Error_SHARD_GONE)
 }

@@ -64,7 +64,7 @@ func (x Index) scanDuplicates(ctx context.Context, visit func(*api.Duplicate) bo
 	var held *api.Duplicate
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		req := &api.ScanRequest{Table: x.table.name, Index: x.name, Duplicates: true, Limit: schema.MaxLimit, Cursor: cursor}
-		page, err := x.table.client.Scan(ctx, req)
+		page, err := nextPage(ctx, len(cursor) > 0, func() (*api.ScanReply, error) { return x.table.client.Scan(ctx, req) })
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err
 // A record that matches throughout comes exactly once. If a row has moved across the cursor between two pages, the walk ends
 // with [ErrCursorExpired], or with [ErrNotCurrent] if it has tokens, as a session's may. Begin it again, or set Inexact.
 func (x Index) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
-	return paged(q.Cursor, func(cursor string) (Page, error) {
+	return paged(ctx, q.Cursor, func(cursor string) (Page, error) {
 		next := q
 		if next.Cursor = cursor; cursor != q.Cursor {
 			next.After = nil

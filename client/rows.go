@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"time"
@@ -90,10 +91,10 @@ func rows(records [][]byte, versions []api.LSN) []Row {
 }
 
 // paged yields the rows of one page after another.
-func paged(first string, read func(cursor string) (Page, error)) iter.Seq2[Row, error] {
+func paged(ctx context.Context, first string, read func(cursor string) (Page, error)) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		for cursor := first; ; {
-			page, err := read(cursor)
+			page, err := nextPage(ctx, cursor != first, func() (Page, error) { return read(cursor) })
 			if err != nil {
 				yield(Row{}, err)
 				return
@@ -111,10 +112,30 @@ func paged(first string, read func(cursor string) (Page, error)) iter.Seq2[Row, 
 	}
 }
 
+// maxPageWaits bounds how often one page of a walk is asked for again.
+const maxPageWaits = 10
+
+// nextPage reads a page. Once a walk is under way it waits out a refusal that says for how long, as that of a key's rate does.
+// The caller has no cursor to go on from, and a walk that began again would meet the same refusal.
+func nextPage[P any](ctx context.Context, underWay bool, read func() (P, error)) (P, error) {
+	for waits := 0; ; waits++ {
+		page, err := read()
+		refusal, _ := errors.AsType[*api.Error](err)
+		if !underWay || refusal.GetCode() != api.Error_OVERLOADED || refusal.RetryAfterMs == 0 || waits == maxPageWaits {
+			return page, err
+		}
+		select {
+		case <-time.After(time.Duration(refusal.RetryAfterMs) * time.Millisecond):
+		case <-ctx.Done():
+			return page, err
+		}
+	}
+}
+
 // counted adds up the counts of one page after another.
-func counted(cursor string, read func(cursor string) (Page, error)) (total uint64, doubt error) {
-	for {
-		page, err := read(cursor)
+func counted(ctx context.Context, first string, read func(cursor string) (Page, error)) (total uint64, doubt error) {
+	for cursor := first; ; {
+		page, err := nextPage(ctx, cursor != first, func() (Page, error) { return read(cursor) })
 		if err != nil {
 			return 0, err
 		}

@@ -49,7 +49,7 @@ func (t Table) ScanCount(ctx context.Context, s Scan) (uint64, error) {
 
 // ScanFor is [Table.ScanFor] for the rows of an index. It does not wait for a session's writes.
 func (x Index) ScanFor(ctx context.Context, s Scan) iter.Seq2[Row, error] {
-	return paged(s.Cursor, func(cursor string) (Page, error) { return x.scan(ctx, s, cursor, false) })
+	return paged(ctx, s.Cursor, func(cursor string) (Page, error) { return x.scan(ctx, s, cursor, false) })
 }
 
 // ScanPage returns one page of them.
@@ -60,7 +60,7 @@ func (x Index) ScanPage(ctx context.Context, s Scan) (Page, error) {
 // ScanCount returns how many there are, without fetching them.
 func (x Index) ScanCount(ctx context.Context, s Scan) (uint64, error) {
 	s.Limit = min(s.Limit, 0) // Pages of a given size would not add up, since rows move between them.
-	return counted(s.Cursor, func(cursor string) (Page, error) { return x.scan(ctx, s, cursor, true) })
+	return counted(ctx, s.Cursor, func(cursor string) (Page, error) { return x.scan(ctx, s, cursor, true) })
 }
 
 func (x Index) scan(ctx context.Context, s Scan, cursor string, count bool) (_ Page, err error) {

@@ -25,7 +25,7 @@ func (x Index) Totals(ctx context.Context, q Query, sum ...string) (Totals, erro
 	totals := Totals{Sums: map[string]json.Number{}, LagKnown: true}
 	var sums schema.Tally
 	var err error
-	totals.Count, err = counted(q.Cursor, func(cursor string) (Page, error) {
+	totals.Count, err = counted(ctx, q.Cursor, func(cursor string) (Page, error) {
 		q.Cursor = cursor
 		page, err := x.page(ctx, q, true)
 		if q.After = nil; err != nil {

@@ -107,6 +107,19 @@ func plain(text string) string {
 	return text
 }
 
+// plainLines is for a message, which may quote a record and have several lines. It escapes only what could drive the terminal.
+func plainLines(message string) string {
+	var escaped strings.Builder
+	for _, r := range message {
+		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
+			escaped.WriteRune(r)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return escaped.String()
+}
+
 // list joins names, or gives a dash for none.
 func list(names []string) string {
 	if len(names) == 0 {

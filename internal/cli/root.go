@@ -22,7 +22,7 @@ func Main() int {
 	context.AfterFunc(ctx, stop)
 
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "ledgerline:", err)
+		fmt.Fprintln(os.Stderr, "ledgerline:", plainLines(err.Error()))
 		return 1
 	}
 	return 0

@@ -41,6 +41,15 @@ func (a audited) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveU
 	return recorded(ctx, a.Server, auth.AllTables, "give_up", asJSON(shown), a.admin.GiveUp, req)
 }
 
+// CheckReplicas records an operator's decision to rebuild a shard from one replica.
+func (a audited) CheckReplicas(ctx context.Context, req *api.CheckReplicasRequest) (*api.CheckReplicasReply, error) {
+	if req.Trust == 0 {
+		return a.admin.CheckReplicas(ctx, req)
+	}
+	detail := fmt.Sprintf("shard %d, node %d", req.Shard, req.Trust)
+	return recorded(ctx, a.Server, auth.AllTables, "trust_replica", detail, a.admin.CheckReplicas, req)
+}
+
 // Verify records only those steps of a repair that found something to mend, for there are thousands.
 func (a audited) Verify(ctx context.Context, req *api.VerifyRequest) (*api.VerifyReply, error) {
 	reply, err := a.admin.Verify(ctx, req)
@@ -181,7 +190,7 @@ func originOf(ctx context.Context) origin {
 
 // Audit asks every node, since each has only its own entries, and copies of a few others'.
 func (a admin) Audit(ctx context.Context, req *api.AuditRequest) (*api.AuditReply, error) {
-	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	b, _, err := a.letIn(ctx, req)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"context"
-	"net"
 	"slices"
 	"time"
 
@@ -53,18 +52,4 @@ func auditKeepers(nodes []*api.Node, own *api.Node) []*api.Node {
 
 func (p peer) KeepAudit(_ context.Context, req *wire.AuditCopy) (*emptypb.Empty, error) {
 	return &emptypb.Empty{}, p.AuditLog.Keep(audit.Topic(req.Topic), req.Entries)
-}
-
-// noteExport records that an authorized caller reads all of a table. It never blocks.
-func (s *Server) noteExport(ctx context.Context, right api.Grant_Right, table string) {
-	action := "scan"
-	if right == api.Grant_FEED {
-		action = "changes"
-	}
-	// A name that is no table's would let any key for all tables fill the log.
-	if s.backend.Load().Host.View().TableNamed(table) != nil {
-		name, _ := s.nameOf(ctx)
-		host, _, _ := net.SplitHostPort(originOf(ctx).address)
-		s.AuditLog.Exported(audit.Export{Caller: name, Host: host, Action: action, Table: table}, time.Now())
-	}
 }

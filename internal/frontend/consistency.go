@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -14,9 +13,8 @@ import (
 // checkTimeout outlasts a leader's wait for checksums.
 const checkTimeout = 50 * time.Second
 
-// CheckReplicas is for the cluster's operators: it takes any shard, and its cursors are made of keys.
 func (a admin) CheckReplicas(ctx context.Context, req *api.CheckReplicasRequest) (*api.CheckReplicasReply, error) {
-	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	b, _, err := a.letIn(ctx, req)
 	if err != nil {
 		return nil, err
 	}

@@ -6,16 +6,18 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/sample"
 	"github.com/ledgerline/ledgerline/internal/frontend/tablesize"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 )
 
 func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.IndexSample, error) {
-	b, _, err := a.authorize(ctx, req.GetName().GetTable(), api.Grant_SCAN)
+	b, _, err := a.letIn(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +35,8 @@ func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.Inde
 	if deadline, ok := ctx.Deadline(); ok {
 		budget.Time = min(budget.Time, time.Until(deadline)/2) // A smaller sample is better than none.
 	}
-	taken, err := a.takeSample(ctx, b, table, req.Definition, budget)
+	budget.ValueBytes = auth.SampleBytes
+	taken, err := a.takeSample(ctx, table, records{Server: a.Server}.Scan, req.Definition, budget)
 	if err != nil {
 		return nil, err
 	}
@@ -66,8 +69,12 @@ func (a admin) checkSample(ctx context.Context, b *Backend, create *api.CreateIn
 	if wellFormed := schema.CheckIndex(table, create) == nil; !wellFormed || !isNew || table.Restoring || table.Dropping {
 		return nil
 	}
+	// These pages count against no rate, or a busy key would make its index unchecked.
+	scan := func(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+		return passAuthorized(ctx, a.Server, b, (*gateway.Gateway).Scan, req)
+	}
 	// An index may be made while its table's shards are silent. The caller then hears that they have yet to enforce it.
-	if taken, _ := a.takeSample(ctx, b, table, create.Definition, sample.Quick); taken != nil {
+	if taken, _ := a.takeSample(ctx, table, scan, create.Definition, sample.Quick); taken != nil {
 		return sample.Refusal(taken)
 	}
 	return nil
@@ -86,8 +93,16 @@ func (a admin) currentTable(ctx context.Context, b *Backend, name string) (*api.
 	return nil, view.NoTable(name)
 }
 
-func (a admin) takeSample(ctx context.Context, b *Backend, t *api.Table, def *api.IndexDefinition, budget sample.Budget) (*api.IndexSample, error) {
-	from := sample.Source{Table: t, Scan: b.Gateway.Scan, Now: time.Now}
+// takeSample charges the caller for each page until the next is read.
+func (a admin) takeSample(ctx context.Context, t *api.Table, scan sample.Scan, def *api.IndexDefinition, budget sample.Budget,
+) (*api.IndexSample, error) {
+	release := func() {}
+	defer func() { release() }()
+	from := sample.Source{Table: t, Now: time.Now, Scan: func(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+		release()
+		ctx, release = limits.Step(ctx)
+		return scan(ctx, req)
+	}}
 	// The size can take as long as a status does. Without it the sample is only less even.
 	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 2*statusTimeout {
 		from.Records = cmp.Or(a.tableSize(t), &tablesize.Size{}).Records

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
@@ -21,41 +23,46 @@ const maxLoopReplyBytes = limits.LargeMessage / 2
 // The answer to a write is sent whatever its account holds, up to this size. A larger one needs room, or is left for a retry to fetch.
 const maxOverdrawnBytes = 4 << 20
 
-type tableRequest interface {
+type guarded interface {
 	limits.Message
-	GetTable() string
+	proto.Message
+}
+
+func isWrite(req limits.Message) bool {
+	switch req.(type) {
+	case *api.WriteRequest, *api.TransactRequest:
+		return true
+	}
+	return false
 }
 
 // pass gives a call to the gateway. The context takes its account, and a hang-up, to the shard.
-func pass[Request tableRequest, Reply limits.Message](ctx context.Context, s *Server, right api.Grant_Right,
+func pass[Request guarded, Reply limits.Message](ctx context.Context, s *Server,
 	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
 ) (none Reply, _ error) {
-	b, err := s.authorizeCall(ctx, req.GetTable(), right)
+	b, _, err := s.letIn(ctx, req)
 	if err != nil {
 		return none, s.turnAway(ctx, req, err)
 	}
-	if right == api.Grant_SCAN || right == api.Grant_FEED {
-		s.noteExport(ctx, right, req.GetTable())
-	}
-	return passAuthorized(ctx, s, b, right, call, req)
+	return passAuthorized(ctx, s, b, call, req)
 }
 
 // passThen is pass for a call that may be on a loop, by the rules of package task. There it uses start
 // in place of call, and leaves to a goroutine whatever must wait or is large.
-func passThen[Request tableRequest, Reply limits.Message](ctx context.Context, s *Server, right api.Grant_Right,
+func passThen[Request guarded, Reply limits.Message](ctx context.Context, s *Server,
 	call func(*gateway.Gateway, context.Context, Request) (Reply, error),
 	start func(*gateway.Gateway, dispatch.Caller, Request, func(Reply, error)) error,
 	req Request, then func(Reply, error),
 ) {
 	var none Reply
-	t, asked := task.Of(ctx), limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
-	b, err := s.authorizeCall(ctx, req.GetTable(), right)
+	t, asked := task.Of(ctx), limits.Outcome{Size: req.SizeVT(), Write: isWrite(req)}
+	b, _, err := s.letIn(ctx, req)
 	if err != nil {
 		t.Block(func() { then(none, s.turnAway(ctx, req, err)) })
 		return
 	}
 	if !t.OnLoop() || asked.Size > limits.LargeMessage {
-		t.Block(func() { then(passAuthorized(ctx, s, b, right, call, req)) })
+		t.Block(func() { then(passAuthorized(ctx, s, b, call, req)) })
 		return
 	}
 	answered := func(reply Reply, err error) {
@@ -83,10 +90,10 @@ func (s *Server) turnAway(ctx context.Context, req limits.Message, err error) er
 	return limits.TurnAway(err, write.GetRetry)
 }
 
-func passAuthorized[Request, Reply limits.Message](ctx context.Context, s *Server, b *Backend, right api.Grant_Right,
+func passAuthorized[Request, Reply limits.Message](ctx context.Context, s *Server, b *Backend,
 	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
 ) (none Reply, _ error) {
-	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
+	o := limits.Outcome{Size: req.SizeVT(), Write: isWrite(req)}
 	large := o.Size > limits.LargeMessage
 	if o.LargeLookup() {
 		// This cost is known beforehand, so a caller cannot get the work done and hang up on the wait.

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/rates"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
@@ -48,13 +47,4 @@ func (s *Server) checkRate(ctx context.Context, b *Backend, calls int) error {
 		admitted.Store(true)
 	}
 	return nil
-}
-
-// authorizeCall is authorize for one read or write, which also needs room in its key's rate.
-func (s *Server) authorizeCall(ctx context.Context, table string, right api.Grant_Right) (*Backend, error) {
-	b, _, err := s.authorize(ctx, table, right)
-	if err != nil {
-		return nil, err
-	}
-	return b, s.checkRate(ctx, b, 1)
 }

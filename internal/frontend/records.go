@@ -9,8 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/grpcapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
-	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
-	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
@@ -21,23 +19,23 @@ type records struct {
 }
 
 func (r records) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	return pass(ctx, r.Server, api.Grant_WRITE, (*gateway.Gateway).Write, req)
+	return pass(ctx, r.Server, (*gateway.Gateway).Write, req)
 }
 
 func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
-	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Get, req)
+	return pass(ctx, r.Server, (*gateway.Gateway).Get, req)
 }
 
 func (r records) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
-	passThen(ctx, r.Server, api.Grant_WRITE, (*gateway.Gateway).Write, (*gateway.Gateway).StartWrite, req, then)
+	passThen(ctx, r.Server, (*gateway.Gateway).Write, (*gateway.Gateway).StartWrite, req, then)
 }
 
 func (r records) GetThen(ctx context.Context, req *api.GetRequest, then func(*api.GetReply, error)) {
-	passThen(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Get, (*gateway.Gateway).StartGet, req, then)
+	passThen(ctx, r.Server, (*gateway.Gateway).Get, (*gateway.Gateway).StartGet, req, then)
 }
 
 func (r records) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
-	passThen(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Query, (*gateway.Gateway).StartQuery, req, then)
+	passThen(ctx, r.Server, (*gateway.Gateway).Query, (*gateway.Gateway).StartQuery, req, then)
 }
 
 // BatchGet checks and charges each get as if it had come alone. So does BatchWrite with each write.
@@ -76,31 +74,31 @@ func (r records) beginBatch(ctx context.Context, calls int) error {
 }
 
 func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	return pass(ctx, r.Server, api.Grant_SCAN, (*gateway.Gateway).Scan, req)
+	return pass(ctx, r.Server, (*gateway.Gateway).Scan, req)
 }
 
 func (r records) ConsistentScan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
-	return pass(ctx, r.Server, api.Grant_SCAN, (*gateway.Gateway).ConsistentScan, req)
+	return pass(ctx, r.Server, (*gateway.Gateway).ConsistentScan, req)
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Query, req)
+	return pass(ctx, r.Server, (*gateway.Gateway).Query, req)
 }
 
 func (r records) Changes(ctx context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
-	if _, err := r.authorizeChanges(ctx, req); err != nil {
-		return nil, err
-	}
 	ctx, cancel := r.untilStop(ctx)
 	defer cancel()
-	return pass(ctx, r.Server, api.Grant_FEED, (*gateway.Gateway).Changes, req)
+	return pass(ctx, r.Server, (*gateway.Gateway).Changes, req)
 }
 
 // Cut serves the streams of DynamoDB's protocol (stream.Feed). It is a backup's read, but needs only the right to the feed,
 // since the time is one that a shard of the table has reached, and not one that the caller chose. It must return
 // only the cursor, since a backup's read also has the changes of a table that has no feed.
 func (r records) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (cursor string, _ error) {
-	reply, err := pass(ctx, r.Server, api.Grant_FEED, (*gateway.Gateway).Changes, stream.CutRequest(req, untilUs))
+	cut := func(g *gateway.Gateway, ctx context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
+		return g.Changes(ctx, stream.CutRequest(req, untilUs))
+	}
+	reply, err := pass(ctx, r.Server, cut, req)
 	return reply.GetCursor(), err
 }
 
@@ -108,20 +106,16 @@ func (r records) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64
 func (r records) Watch(req *api.ChangesRequest, stream api.Records_WatchServer) error {
 	ctx, cancel := r.untilStop(stream.Context())
 	defer cancel()
-	b, err := r.authorizeChanges(ctx, req)
+	b, _, err := r.letIn(ctx, req)
 	if err != nil {
-		return err
-	}
-	if err := r.checkRate(ctx, b, 1); err != nil {
 		return err
 	}
 	grpcapi.FitPages(req)
 	for page, err := range b.Gateway.Watch(ctx, req) {
 		if err == nil {
-			_, err = r.authorizeChanges(ctx, req)
+			err = r.stillLetIn(ctx, req)
 		}
 		if err == nil {
-			r.noteExport(ctx, api.Grant_FEED, req.Table)
 			err = sendReserved(ctx, stream, page)
 		}
 		if err != nil {
@@ -147,23 +141,4 @@ func sendReserved(ctx context.Context, stream api.Records_WatchServer, page *api
 		return err
 	}
 	return stream.Send(page)
-}
-
-func (r records) authorizeChanges(ctx context.Context, req *api.ChangesRequest) (*Backend, error) {
-	table, right := req.Table, api.Grant_FEED
-	if req.Backup != nil {
-		table, right = auth.AllTables, api.Grant_ADMIN
-	}
-	b, rights, err := r.authorize(ctx, table, right)
-	if err == nil && !rights.Allow(req.Table, api.Grant_SCAN) && readsSnapshot(req) {
-		return nil, r.refuse(ctx, rights.Check(req.Table, api.Grant_SCAN))
-	}
-	return b, err
-}
-
-// readsSnapshot looks into the cursor too, since a caller can make one up. One that is malformed reads nothing.
-func readsSnapshot(req *api.ChangesRequest) bool {
-	cursor, _ := changefeed.Begin(req)
-	inSnapshot := func(p *api.FeedPosition) bool { return p.Snapshot != nil }
-	return req.Start == api.ChangesRequest_SNAPSHOT || slices.ContainsFunc(cursor.Positions, inSnapshot)
 }

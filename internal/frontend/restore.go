@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 )
@@ -21,7 +20,7 @@ type BackupLoader func(
 func (a admin) LoadBackup(req *api.LoadBackupRequest, replies api.Admin_LoadBackupServer) error {
 	ctx, cancel := records{Server: a.Server}.untilStop(replies.Context())
 	defer cancel()
-	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	b, _, err := a.letIn(ctx, req)
 	if err != nil {
 		return err
 	} else if a.BackupLoader == nil {
@@ -45,7 +44,7 @@ func (a admin) LoadBackup(req *api.LoadBackupRequest, replies api.Admin_LoadBack
 			return replies.Send(&api.LoadBackupReply{Rows: rows.Load(), Records: &count})
 		case <-second:
 		}
-		if _, _, err = a.authorize(ctx, auth.AllTables, api.Grant_ADMIN); err == nil {
+		if err = a.stillLetIn(ctx, req); err == nil {
 			err = replies.Send(&api.LoadBackupReply{Rows: rows.Load()})
 		}
 		if err != nil {

@@ -13,8 +13,8 @@ import (
 )
 
 // NewSecret derives a secret only if the other nodes can work it out too.
-func (a admin) NewSecret(ctx context.Context, _ *api.NewSecretRequest) (*api.NewSecretReply, error) {
-	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+func (a admin) NewSecret(ctx context.Context, req *api.NewSecretRequest) (*api.NewSecretReply, error) {
+	b, _, err := a.letIn(ctx, req)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/top"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/replication/usage"
@@ -23,16 +22,15 @@ import (
 const clusterRows = 10 * top.MaxRows
 
 func (a admin) Top(ctx context.Context, req *api.TopRequest) (*api.TopReply, error) {
-	table, right := auth.AllTables, api.Grant_NONE
-	if req.Table != "" {
-		table, right = req.Table, api.Grant_READ
-	}
-	b, rights, err := a.authorize(ctx, table, right)
+	b, rights, err := a.letIn(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	if err := top.Check(req); err != nil {
 		return nil, err
+	}
+	if err := top.CheckViewer(rights, req); err != nil {
+		return nil, a.refuse(ctx, err)
 	}
 	view := b.Host.View()
 	if req.Table != "" && view.TableNamed(req.Table) == nil {

@@ -16,7 +16,7 @@ func (r records) Transact(ctx context.Context, req *api.TransactRequest) (*api.T
 	if err != nil {
 		return nil, limits.TurnAway(err, req.GetRetry)
 	}
-	reply, err := passAuthorized(ctx, r.Server, b, api.Grant_WRITE, (*gateway.Gateway).Transact, req)
+	reply, err := passAuthorized(ctx, r.Server, b, (*gateway.Gateway).Transact, req)
 	if auth.OnlyChecks(req) {
 		if refusal := r.checkStillValid(ctx); refusal != nil {
 			return nil, refusal
@@ -30,7 +30,7 @@ func (r records) TransactGet(ctx context.Context, req *api.TransactGetRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return passAuthorized(ctx, r.Server, b, api.Grant_READ, (*gateway.Gateway).TransactGet, req)
+	return passAuthorized(ctx, r.Server, b, (*gateway.Gateway).TransactGet, req)
 }
 
 // authorizeParts refuses a whole transaction, of some size, if the caller lacks the right for any part.

@@ -50,7 +50,7 @@ type Config struct {
 	// KeysUnconfirmed, if set, reports whether the node can no longer tell that the caller's credentials are valid.
 	KeysUnconfirmed func() bool
 	// Exported, if set, notes a page of a scan or a feed in the audit log.
-	Exported func(right api.Grant_Right, table string)
+	Exported func([]auth.Need)
 	// Refuse notes a refusal in the audit log, and returns it.
 	Refuse func(*api.Error) *api.Error
 }

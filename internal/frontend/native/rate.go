@@ -17,7 +17,11 @@ func (s *session) checkRate(id api.ShardID, req *wire.Request) *api.Error {
 	if key == nil {
 		return nil
 	}
-	return s.Rates.Admit(view, key, float64(req.Calls())/float64(max(shardsPerPage(view, id, req), 1)), time.Now())
+	calls := float64(req.Calls()) / float64(max(shardsPerPage(view, id, req), 1))
+	if calls < 1 || req.GetScan() != nil || req.GetQuery().GetCount() {
+		return s.Rates.AdmitPart(view, key, calls, time.Now())
+	}
+	return s.Rates.Admit(view, key, calls, time.Now())
 }
 
 // shardsPerPage returns how many shards must all answer before a client has one page. Their requests count as one

@@ -210,9 +210,8 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 	case err != nil:
 		s.turnAway(native.Id, size, err)
 	case req != nil:
-		if export := auth.ExportOf(native); export != api.Grant_NONE && s.Exported != nil {
-			view := s.Host.View()
-			s.Exported(export, view.Table(view.Shard(native.Shard).GetTable()).GetName())
+		if s.Exported != nil {
+			s.Exported(auth.NativeExports(s.Host.View(), native))
 		}
 		s.start(native, req, size, fields)
 	case native.Cancel:

@@ -76,14 +76,23 @@ func Limited(view *topology.View, account quota.Account) *api.APIKey {
 
 // Admit charges a Limited key for a request that counts as so many calls, or refuses it. One that counts
 // as many needs room for only the first, since it could otherwise never pass. Later calls pay off the rest.
-// One that counts as less than a call is a shard's part of a page, and may overdraw a little.
 func (l *Limiter) Admit(view *topology.View, key *api.APIKey, calls float64, now time.Time) *api.Error {
+	return l.admit(view, key, calls, false, now)
+}
+
+// AdmitPart is Admit for one of the requests by which a client makes a page. It may overdraw a little, or the page's first requests
+// would use up, at every try, the room that its caller has waited for.
+func (l *Limiter) AdmitPart(view *topology.View, key *api.APIKey, calls float64, now time.Time) *api.Error {
+	return l.admit(view, key, calls, true, now)
+}
+
+func (l *Limiter) admit(view *topology.View, key *api.APIKey, calls float64, mayOverdraw bool, now time.Time) *api.Error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.bucketOf(view, key, now)
 	b.tried += calls
 	needed := 1.0
-	if calls < 1 {
+	if mayOverdraw {
 		needed = -pageRounds / b.nodes
 	}
 	if b.tokens >= needed {

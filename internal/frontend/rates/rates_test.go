@@ -152,11 +152,11 @@ func TestAPageOfManyRoundsPassesAtTheLowestRateAfterTheWait(t *testing.T) {
 	c := newCluster(1, 1)
 	var refusal *api.Error
 	for refusal == nil {
-		refusal = c.nodes[0].Admit(c.view, c.key, 1.0/shards, c.now)
+		refusal = c.nodes[0].AdmitPart(c.view, c.key, 1.0/shards, c.now)
 	}
 	c.now = c.now.Add(time.Duration(refusal.RetryAfterMs) * time.Millisecond)
 	for part := range 6 * shards {
-		if c.nodes[0].Admit(c.view, c.key, 1.0/shards, c.now) != nil {
+		if c.nodes[0].AdmitPart(c.view, c.key, 1.0/shards, c.now) != nil {
 			t.Fatalf("part %d was refused", part)
 		}
 	}

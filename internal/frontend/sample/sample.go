@@ -3,7 +3,9 @@ package sample
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +20,8 @@ import (
 type Budget struct {
 	Records uint64
 	Time    time.Duration
+	// ValueBytes is the memory for the values of a unique index. Duplicates are counted among those that fit.
+	ValueBytes int
 }
 
 // The budgets before each creation of an index, and for a caller who asks for the sample itself.
@@ -34,12 +38,15 @@ const (
 	examplesInRefusal = 3
 )
 
+// Scan reads one page.
+type Scan func(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+
 // Source is a table, and the way to read it.
 type Source struct {
 	Table *api.Table
 	// Records is about how many it has, or 0 if that is not known.
 	Records uint64
-	Scan    func(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Scan    Scan
 	Now     func() time.Time
 }
 
@@ -48,7 +55,7 @@ type Source struct {
 func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Budget) (*api.IndexSample, error) {
 	t := &tally{table: from.Table, index: schema.NewIndex(from.Table, def), sample: &api.IndexSample{}}
 	if def.Unique {
-		t.values = map[uint64]bool{}
+		t.values = make([]uint64, 0, budget.ValueBytes/hashBytes)
 	}
 	shards := uint64(max(len(from.Table.Ranges), 1))
 	// A segment is a part of one shard, and is to hold half the budget, so that the first is seldom cut short.
@@ -61,6 +68,8 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 	for segment := uint32(0); segment < segments && !spent(); segment++ {
 		ended, err := t.read(ctx, from, &api.ScanRequest{Table: from.Table.Name, Limit: pageRecords, Segment: segment, Segments: segments}, spent)
 		switch {
+		case errors.Is(err, &api.Error{Code: api.Error_UNAUTHENTICATED}): // The caller's key has ended meanwhile.
+			return nil, err
 		case err != nil:
 			failure = err
 			segment += uint32(perShard) - 1 // on to the next shard
@@ -72,6 +81,8 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 	if failure != nil && s.Records == 0 {
 		return nil, failure
 	}
+	slices.Sort(t.values)
+	s.Duplicates = uint64(len(t.values) - len(slices.Compact(t.values)))
 	s.Whole, s.Even, s.TableRecords = whole == segments, whole > 0, max(from.Records, s.Records)
 	if s.Whole {
 		s.TableRecords = s.Records
@@ -99,11 +110,10 @@ type tally struct {
 	index  *schema.Index
 	sample *api.IndexSample
 	// values has the hashes of a unique index's values.
-	values map[uint64]bool
+	values []uint64
 }
 
-// maxValues bounds that map, where each record has a long list.
-const maxValues = 1 << 20
+const hashBytes = 8
 
 // read reports whether it has come to the end of the segment.
 func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spent func() bool) (ended bool, _ error) {
@@ -147,10 +157,8 @@ func (t *tally) add(doc record.Doc) error {
 	for _, e := range entries {
 		s.Entries++
 		s.EntryBytes += uint64(len(e.Key) + len(e.Fields))
-		if value := schema.Hash(e.Key[:e.SortAt]); t.values[value] {
-			s.Duplicates++
-		} else if t.values != nil && len(t.values) < maxValues {
-			t.values[value] = true
+		if len(t.values) < cap(t.values) {
+			t.values = append(t.values, schema.Hash(e.Key[:e.SortAt]))
 		}
 	}
 	return nil

@@ -1,6 +1,6 @@
 // Package top turns what the lanes have measured (package usage) into the ranking that one caller may see.
 //
-// A caller sees only the work for tables that it may read, and shares are of that work alone. Only *:admin sees who
+// A caller sees only the work for tables on which it has auth.TopRight, and shares are of that work alone. Only *:admin sees who
 // the other callers are, as only it may list the API keys.
 package top
 
@@ -38,6 +38,17 @@ func Check(req *api.TopRequest) error {
 	return nil
 }
 
+// CheckViewer refuses a caller who could see no work at all, and would take its empty ranking for an idle cluster.
+func CheckViewer(rights auth.Rights, req *api.TopRequest) *api.Error {
+	switch {
+	case rights.AllowOnSome(auth.TopRight(req)):
+		return nil
+	case rights.AllowOnSome(api.Grant_READ):
+		return api.Errorf(api.Error_FORBIDDEN, "this API key may scan no table, so it may rank only callers, and not keys or values")
+	}
+	return api.Errorf(api.Error_FORBIDDEN, "a ranking covers the tables that its API key may read, and this one may read none")
+}
+
 // Viewer is whoever asks for a ranking.
 type Viewer struct {
 	View    *topology.View
@@ -57,10 +68,10 @@ type Measured struct {
 // Rank answers a request that has passed Check.
 func (v Viewer) Rank(req *api.TopRequest, m *Measured) *api.TopReply {
 	total := 0.0
-	for _, table := range v.visible(m.Usage.Tables, req.Table) {
+	for _, table := range v.visible(m.Usage.Tables, req) {
 		total += table.Time
 	}
-	rows := v.visible(m.Usage.Rows, req.Table)
+	rows := v.visible(m.Usage.Rows, req)
 	if req.By == api.TopRequest_CALLER {
 		rows = ByAccount(rows)
 	}
@@ -86,13 +97,13 @@ func (v Viewer) Rank(req *api.TopRequest, m *Measured) *api.TopReply {
 }
 
 // visible returns copies of the rows that the viewer may see, of one table or of all.
-func (v Viewer) visible(rows []*wire.UsageRow, only string) (shown []*wire.UsageRow) {
+func (v Viewer) visible(rows []*wire.UsageRow, req *api.TopRequest) (shown []*wire.UsageRow) {
 	seesCallers := v.Rights.Allow(auth.AllTables, api.Grant_ADMIN)
 	for _, row := range rows {
 		table := v.View.Table(row.Table)
 		// A grant goes by name, and gives no right on a dropped table that had the same one.
 		if table == nil || v.View.TableNamed(table.Name).GetId() != table.Id ||
-			!v.Rights.Allow(table.Name, api.Grant_READ) || only != "" && only != table.Name {
+			!v.Rights.Allow(table.Name, auth.TopRight(req)) || req.Table != "" && req.Table != table.Name {
 			continue
 		}
 		row = row.CloneVT()

@@ -76,45 +76,6 @@ func (c Caller) Rights(view *topology.View) (Rights, *api.Error) {
 	return key.Grants, nil
 }
 
-// CheckNative refuses a request that the caller may not make of its shard.
-func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Error {
-	if c.Trusted {
-		return nil
-	}
-	rights, err := c.Rights(view)
-	if err != nil {
-		return err
-	}
-	if err := rights.checkParts(NeedsOf(req.Transact, req.TransactGet)); err != nil {
-		return err
-	}
-	needed := cmp.Or(ExportOf(req), api.Grant_READ)
-	switch {
-	case req.Changes.GetBackup(): // It sets commit times, which the next backup spreads to all tables.
-		if err := rights.Check(AllTables, api.Grant_ADMIN); err != nil {
-			return err
-		}
-	case req.Load != nil:
-		needed = api.Grant_ADMIN
-	case req.Write != nil, req.BulkWrite != nil:
-		needed = api.Grant_WRITE
-	}
-	switch table := view.Table(view.Shard(req.Shard).GetTable()); {
-	case table != nil && !rights.Allow(table.Name, api.Grant_READ):
-		// The caller named only a shard, and may not learn whose it is.
-		return api.Errorf(api.Error_FORBIDDEN, "this API key has no right on the table of shard %d", req.Shard)
-	case table != nil && (req.Changes.GetStart() == api.ChangesRequest_SNAPSHOT || req.Changes.GetFrom().GetSnapshot() != nil):
-		return cmp.Or(rights.Check(table.Name, needed), rights.Check(table.Name, api.Grant_SCAN)) // A snapshot is a scan.
-	case table != nil:
-		return rights.Check(table.Name, needed)
-	// The host would say one of these too, unless it learned of the shard just now.
-	case view.Version < req.CatalogVersion:
-		return api.Errorf(api.Error_NOT_LEADER, "this node has not heard of shard %d yet", req.Shard)
-	default:
-		return api.Errorf(api.Error_SHARD_GONE, "there is no shard %d", req.Shard)
-	}
-}
-
 // Allow reports whether the rights include one on a table. NONE is what a caller needs
 // to use the API at all, which is a right on any table.
 func (r Rights) Allow(table string, right api.Grant_Right) bool {
@@ -140,15 +101,9 @@ func (r Rights) Allow(table string, right api.Grant_Right) bool {
 	})
 }
 
-// ExportOf returns SCAN or FEED for a request that reads all of a table, and otherwise NONE.
-func ExportOf(req *api.NativeRequest) api.Grant_Right {
-	switch {
-	case req.Scan != nil:
-		return api.Grant_SCAN
-	case req.Changes != nil:
-		return api.Grant_FEED
-	}
-	return api.Grant_NONE
+// AllowOnSome reports whether the rights include one on any table.
+func (r Rights) AllowOnSome(right api.Grant_Right) bool {
+	return slices.ContainsFunc(r, func(g *api.Grant) bool { return r.Allow(g.Table, right) })
 }
 
 // Check is Allow, with FORBIDDEN for no.
@@ -169,7 +124,7 @@ func (r Rights) Check(table string, right api.Grant_Right) *api.Error {
 	return api.Errorf(api.Error_FORBIDDEN, "this needs an API key with the grant %s", FormatGrant(&api.Grant{Table: table, Right: right}))
 }
 
-// Altered returns the table on which a change needs the admin right.
+// Altered returns the table that a change is for, or AllTables.
 func Altered(req *api.AlterRequest) string {
 	switch c := req.Change.(type) {
 	case *api.AlterRequest_CreateTable:

@@ -2,9 +2,12 @@ package auth
 
 import (
 	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"slices"
 )
 
 // Redact returns what the caller may see of a delta: the nodes, which it routes by, and
@@ -33,6 +36,10 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 	// A shard whose table this node has yet to hear of passes. It names nothing, and
 	// the caller's copy would be wrong for good if the table were its own.
 	for _, shard := range delta.Shards {
+		if shard.Role != nil && !r.Allow(AllTables, api.Grant_STATUS) { // It says where the backups are.
+			shard = shard.CloneVT()
+			clearAll(shard.Role.ProtoReflect(), protoreflect.StringKind)
+		}
 		if !hidden[shard.Table] {
 			shown.Shards = append(shown.Shards, shard)
 		}

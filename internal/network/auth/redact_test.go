@@ -111,3 +111,13 @@ func TestABulkWriteNeedsTheRightToWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKeyForTheStatusSeesWhereTheBackupIs(t *testing.T) {
+	role := &api.Role{Following: &api.Following{Place: "s3://bucket"}}
+	view := new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{{Id: api.CatalogShard, Role: role}}})
+	for _, c := range []struct{ grant, place string }{{"orders:admin", ""}, {"*:status", "s3://bucket"}} {
+		if seen := granted(t, c.grant).Redact(view, view.Whole()).Shards[0].Role.Following; seen == nil || seen.Place != c.place {
+			t.Errorf("%s sees %v", c.grant, seen)
+		}
+	}
+}

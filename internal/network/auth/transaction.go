@@ -6,23 +6,17 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// Need is the right that one part of a transaction takes.
-type Need struct {
-	Table string
-	Right api.Grant_Right
-}
-
 // NeedsOf returns what each part of a transaction, or else of a transactional get, needs. A check only reads.
 func NeedsOf(writes *api.TransactRequest, gets *api.TransactGetRequest) (needs []Need) {
 	for _, w := range writes.GetWrites() {
-		need := Need{w.GetTable(), api.Grant_WRITE}
+		need := Need{Table: w.GetTable(), Right: api.Grant_WRITE}
 		if w.GetOp() == api.WriteRequest_CHECK {
 			need.Right = api.Grant_READ
 		}
 		needs = append(needs, need)
 	}
 	for _, get := range gets.GetGets() {
-		needs = append(needs, Need{get.GetTable(), api.Grant_READ})
+		needs = append(needs, Need{Table: get.GetTable(), Right: api.Grant_READ})
 	}
 	return needs
 }

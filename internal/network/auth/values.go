@@ -14,27 +14,27 @@ func HideValues[M proto.Message](r Rights, table string, description M) M {
 		return description
 	}
 	description = proto.CloneOf(description)
-	clearBytes(description.ProtoReflect())
+	clearAll(description.ProtoReflect(), protoreflect.BytesKind) // Every key and value is a field of bytes.
 	return description
 }
 
-// clearBytes goes by reflection, since every key and value is a field of bytes, and a new one must not be forgotten.
+// clearAll clears the fields of one kind. It goes by reflection, so that a new one cannot be forgotten.
 // An index's definition quotes only what its maker wrote.
-func clearBytes(m protoreflect.Message) {
+func clearAll(m protoreflect.Message, kind protoreflect.Kind) {
 	if _, isDefinition := m.Interface().(*api.IndexDefinition); isDefinition {
 		return
 	}
 	for field, v := range m.Range {
 		switch {
-		case field.Kind() == protoreflect.BytesKind:
+		case field.Kind() == kind:
 			m.Clear(field)
 		case field.Message() == nil || field.IsMap():
 		case field.IsList():
 			for i := range v.List().Len() {
-				clearBytes(v.List().Get(i).Message())
+				clearAll(v.List().Get(i).Message(), kind)
 			}
 		default:
-			clearBytes(v.Message())
+			clearAll(v.Message(), kind)
 		}
 	}
 }

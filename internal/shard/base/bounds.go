@@ -15,6 +15,8 @@ import (
 const (
 	// maxEntriesBytes lets ten indexes include all of the largest record. A delete's entries are only keys, and always fit.
 	maxEntriesBytes = 4 << 20
+	// maxAmountsBytes keeps it so for an index with totals, whose shard reads an entry whose numbers are spelled at greater length.
+	maxAmountsBytes = 96
 	// commitCopies is how many times over a commit is held until it has been applied and sent on.
 	commitCopies = 8
 	// maxCharge is within an account's share of the smallest node, so any write can be made on its own.

@@ -150,7 +150,10 @@ func (b *build) amountsOf(e schema.Entry) []byte {
 	if !b.schema.KeepsTotals() || b.State != api.Index_READY {
 		return nil
 	}
-	return b.schema.Amounts(e.Fields)
+	if amounts := b.schema.Amounts(e.Fields); len(amounts) <= maxAmountsBytes {
+		return amounts
+	}
+	return nil
 }
 
 // needMark notes that a mutation outdates an entry which its index shard may be trusting.

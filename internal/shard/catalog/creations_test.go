@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestATableIsNotReportedAsCreatedWhileItsIndexHasFailed(t *testing.T) {
@@ -77,7 +79,7 @@ func TestAUniqueIndexOfTheOldTextRuleIsNormalized(t *testing.T) {
 	w := worldWithOrders(t, 5)
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if s.Build > 1 {
-			r.Index.Covered, r.Index.Duplicates = false, []*api.Duplicate{{}}
+			r.Index.Covered, r.Index.Duplicates = false, []*api.Duplicate{{Keys: [][]byte{record.Doc{}.With("id", record.Text("secret"))}}}
 		}
 	}
 	create := func() {
@@ -91,6 +93,9 @@ func TestAUniqueIndexOfTheOldTextRuleIsNormalized(t *testing.T) {
 	w.until("the shadow fails", func() bool { return named().Failure != "" })
 	w.settlesAt("READY")
 	w.hasProblem("composed accents")
+	if strings.Contains(named().Failure, "secret") {
+		t.Errorf("a key for the status alone is shown this: %s", named().Failure)
+	}
 	w.release()
 	create()
 	w.until("it is normalized", func() bool { return named().Definition.Normalized && named().NormalizedLater })

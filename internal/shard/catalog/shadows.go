@@ -24,6 +24,8 @@ import (
 // at a time, and its next waits for the last one's shards to go, so it never has more than two builds' worth.
 func (l *leader) tendLayout(e *edit, t *api.Table, x *api.Index) {
 	switch {
+	case failedToNormalize(x) && x.Failure != failureToNormalize:
+		e.index(t.Id, x.Build).Failure = failureToNormalize
 	case !onlyBuild(t, x):
 	case x.WantedShards == 0:
 		if t.WantedShards == 0 && l.mustNormalize(t, x) {
@@ -80,7 +82,7 @@ func (l *leader) tendShadow(e *edit, t *api.Table, shadow *api.Index) {
 		l.cancelShadow(e, t, shadow)
 	case normalizes && len(duplicates)+len(l.unindexable(t, shadow)) > 0:
 		l.cancelShadow(e, t, shadow)
-		e.index(t.Id, old.Build).Failure = failureToNormalize(duplicates, l.unindexable(t, shadow))
+		e.index(t.Id, old.Build).Failure = failureToNormalize
 	case len(duplicates) > 0 || len(l.unindexable(t, shadow)) > 0:
 		// The old build rules both out, so it must be damaged. Another shadow would only meet the same.
 		l.cancelShadow(e, t, shadow)

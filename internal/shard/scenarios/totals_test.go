@@ -258,3 +258,20 @@ func TestASumRefusesARecordWithTwoValuesAtItsPath(t *testing.T) {
 	s.ready(kept)
 	s.put("ann", both).gets(api.Error_INVALID)
 }
+
+// Each entry of a list would otherwise carry the number as it was spelled, so one delete could make a commit of many megabytes.
+func TestALongSpellingOfASummedNumberIsNotCopiedIntoADelete(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(withTotals(openOrders()))
+	long := "1." + strings.Repeat("0", 10_000)
+	s.openWorth("short", "2").succeeds()
+	s.openWorth("long", long).succeeds()
+
+	commit := s.Hold(commits(s.home("long")))
+	deleting := s.delete("long")
+	if size := len(commit.Await().Command); size > len(long)/10 {
+		t.Errorf("the delete's command has %d bytes", size)
+	}
+	commit.Release()
+	orders.total(deleting.token()).totals(1, "2")
+}

@@ -44,6 +44,8 @@ type target struct {
 	pick uint16
 	// attested says that its leader may answer under a proviso: see attest.go.
 	attested bool
+	// relays, unless 0, is the shard for which this one only relays: see relays.go.
+	relays api.ShardID
 }
 
 // event tells a call of the end of one of its tries: a reply, or the loss of its connection.
@@ -104,6 +106,8 @@ type call struct {
 	sent    bool
 	// abandoned says that a try was withdrawn. Its event may be on its way, so the call is not used again.
 	abandoned bool
+	// relayIsOut says that the router has given the call back, for the value's own shard to take.
+	relayIsOut atomic.Bool
 	// cancelled says that the caller has hung up.
 	cancelled atomic.Bool
 	// awaited holds the ids of the local tries that are neither answered nor withdrawn.
@@ -206,6 +210,10 @@ func (k *call) run(ctx context.Context) *api.Error {
 // await returns once a call that has been started has ended. It is told whether that is so already.
 func (k *call) await(ctx context.Context, done bool) *api.Error {
 	for !done {
+		if k.relayIsOut.CompareAndSwap(true, false) {
+			done = k.passRelay(ctx)
+			continue
+		}
 		if k.view != k.owner.View() {
 			done = k.relocate(ctx)
 			continue
@@ -240,7 +248,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	k.target, k.stripe, k.done = to, k.owner.stripeOf(to.shard), false
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
-		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
+		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica, Optional: to.relays != 0,
 		Write: k.request.Writes(), Retry: retry, Dwell: max(k.dwell(), k.turn.Crossing), Crossing: k.turn.Crossing,
 	}
 	if to.pick != 0 {
@@ -385,8 +393,11 @@ func (k *call) Withdraw(t router.Try) {
 }
 
 func (k *call) Done(err *api.Error) {
-	k.done, k.err = true, err
-	if k.stripe.active != k {
+	k.done, k.err = err != router.ErrShardOut, err
+	if !k.done {
+		k.relayIsOut.Store(true)
+	}
+	if k.stripe.active != k || !k.done {
 		k.nudge()
 	}
 }

@@ -149,12 +149,15 @@ func (q *query) locate(view *topology.View) (target, error) {
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
 	if q.mayRelay = !index.Definition.Unique && !req.Total && req.LookBackMs == 0; q.mayRelay {
-		bucket = d.relays.draw(q.valueID, view, index.Ranges, value)
+		bucket = d.relays.draw(q.valueID, view, index.Ranges, value, d.timer.now)
 	}
 	if req.LookBackMs > 0 { // Only a leader remembers.
 		return target{shard: schema.BucketShard(index.Ranges, value, 0)}, err
 	}
 	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
+	if bucket > 0 {
+		found.relays = schema.BucketShard(index.Ranges, value, 0)
+	}
 	if bucket > 0 && view.Size() > len(index.Ranges) {
 		found.pick = followerOf(view.Shard(found.shard)) // In so large a cluster, many of the nodes that follow lead nothing.
 	}

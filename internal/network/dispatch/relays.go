@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -12,36 +14,57 @@ import (
 
 // relays remembers how many relays the much-read values have, as their last
 // pages said. It is only a hint: any shard of an index gives the right answer.
-// A slot holds the high bits of a value's id, and the number in its low bits.
-type relays [256]atomic.Uint64
+type relays struct {
+	// A slot holds the high bits of a value's id, and the number in its low bits.
+	slots [256]atomic.Uint64
+	// outUntil has, by the low bits of their ids, until when shards are left out of the draw.
+	outUntil [256]atomic.Int64
+}
 
-const maxRelays, relaysAfterRefusal = 1<<16 - 1, 8
+const (
+	maxRelays, relaysAfterRefusal = 1<<16 - 1, 8
+	// A relay that was out is tried again after this long.
+	relayOutFor = 2 * time.Second
+)
 
 // draw returns the bucket whose shard is to be asked. The relays are the first buckets that another node leads than
 // the value's own, so that none takes time from its lane. In a cluster without such buckets any will do.
-func (r *relays) draw(id uint64, view *topology.View, ranges []*api.Range, value []byte) int {
+func (r *relays) draw(id uint64, view *topology.View, ranges []*api.Range, value []byte, now func() time.Duration) int {
 	n := int(r.of(id))
 	if n == 0 {
 		return 0
 	}
 	first := topology.Locate(ranges, schema.Hash(value))
-	leaderOf := func(bucket int) api.NodeID {
-		return view.Shard(ranges[(first+bucket)%len(ranges)].Shard).GetPreferredLeader()
+	shardOf := func(bucket int) api.ShardID { return ranges[(first+bucket)%len(ranges)].Shard }
+	leaderOf := func(bucket int) api.NodeID { return view.Shard(shardOf(bucket)).GetPreferredLeader() }
+	isOut := func(bucket int) bool {
+		until := time.Duration(r.outUntil[uint8(shardOf(bucket))].Load())
+		return until != 0 && now() < until
 	}
 	drawn, own, found := rand.IntN(n), leaderOf(0), 0
 	for bucket := 1; bucket < len(ranges); bucket++ {
-		if leaderOf(bucket) == own {
+		if leaderOf(bucket) == own || isOut(bucket) {
 			continue
 		}
 		if found++; found > drawn {
 			return bucket
 		}
 	}
-	return (1 + drawn) % len(ranges)
+	if bucket := (1 + drawn) % len(ranges); !isOut(bucket) {
+		return bucket
+	}
+	return 0
+}
+
+// passRelay takes a call whose relay is out to the value's own shard. A relay that is only slow
+// keeps its calls, since it is most likely waiting for that very shard.
+func (k *call) passRelay(ctx context.Context) (done bool) {
+	k.owner.relays.outUntil[uint8(k.target.shard)].Store(int64(k.owner.timer.now() + relayOutFor))
+	return k.start(ctx, target{shard: k.target.relays}, false)
 }
 
 func (r *relays) of(id uint64) uint32 {
-	if slot := r[uint8(id)].Load(); slot^id <= maxRelays {
+	if slot := r.slots[uint8(id)].Load(); slot^id <= maxRelays {
 		return uint32(slot & maxRelays)
 	}
 	return 0
@@ -64,7 +87,7 @@ func (r *relays) learn(id uint64, mayRelay bool, page *api.QueryReply, err error
 func (r *relays) note(id uint64, n uint32) {
 	n = min(n, maxRelays)
 	if n != r.of(id) {
-		r[uint8(id)].Store(id&^maxRelays | uint64(n))
+		r.slots[uint8(id)].Store(id&^maxRelays | uint64(n))
 	}
 }
 

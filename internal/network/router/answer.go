@@ -69,10 +69,26 @@ func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 		}
 		if fromLeader {
 			r.confirmLeader(rt, a.Node)
+		} else if a.Err == nil {
+			r.servedByAnother(rt, a)
 		}
 	}
 	r.advance(c)
 	r.report()
+}
+
+// servedByAnother learns from a replica that has served a call in the place of a leader which is missing. It may be the new
+// leader itself. If all of a shard's calls are such as a follower can serve, then no other answer ever shows who leads.
+func (r *Router) servedByAnother(rt *route, a Answer) {
+	switch {
+	case rt.leader == 0:
+		rt.leader = cmp.Or(a.Leader, a.Node)
+	case a.Leader != 0 && r.reach(rt.leader) >= Suspect && r.reach(a.Leader) < Suspect:
+		rt.leader = a.Leader
+	default:
+		return
+	}
+	r.followHint(rt)
 }
 
 // Lost says that a try's connection has failed, and whether the try may have been received before that.

@@ -50,6 +50,8 @@ type Call struct {
 	Hedge bool
 	// First, unless 0, is a replica to ask first. The leader is asked once that has refused, or is suspect or slow.
 	First api.NodeID
+	// Optional says that another shard can take the call. It then ends with ErrShardOut once it is slow and its shard is out.
+	Optional bool
 
 	progress
 }
@@ -126,6 +128,10 @@ func (r *Router) advance(c *Call) {
 		r.end(c, c.TimedOut())
 		return
 	}
+	if c.Optional && r.now >= c.slowAt && r.isOutFor(c) {
+		r.end(c, ErrShardOut)
+		return
+	}
 	leader, awaitsFirst := r.reach(c.route.leader), r.awaitsFirst(c)
 	ready := !c.parked && !awaitsFirst && r.now >= c.pausedUntil && r.now < c.lastSend
 	if ready && leader != Down {
@@ -149,6 +155,15 @@ func (r *Router) advance(c *Call) {
 	if c.waitingAt >= 0 {
 		r.search(c.route)
 	}
+}
+
+// ErrShardOut ends a call that is Optional.
+var ErrShardOut = api.Errorf(api.Error_UNAVAILABLE, "no replica of the shard serves; try again")
+
+// isOutFor reports whether a call has lost its leader, and no replica in reach has it. A shard that is merely slow is not out.
+func (r *Router) isOutFor(c *Call) bool {
+	inReach := func(t Try) bool { return r.cluster.Health(t.Node) < Suspect }
+	return (c.parked || r.reach(c.route.leader) >= Suspect) && !slices.ContainsFunc(c.tries, inReach)
 }
 
 // sendFirst sends the first try elsewhere than straight to the leader, if the call asks for that and it can be done.

@@ -439,3 +439,43 @@ func TestABypassToALeaderThatIsGoneIsGivenUp(t *testing.T) {
 		t.Errorf("the call ended after %v with %v", took, r.err)
 	}
 }
+
+// Node 1 is cut off from its peers, and the driver cannot tell a leader's answers to these calls from a follower's.
+func TestALeaderIsFoundByCallsThatAFollowerCanServe(t *testing.T) {
+	for _, named := range []api.NodeID{0, 3} {
+		d, refused := newDriver(t), 0
+		var all []*request
+		for range 100 {
+			all = append(all, d.start(Call{Hedge: true}))
+			for len(d.sent) > 0 {
+				for _, s := range d.take() {
+					switch {
+					case s.done:
+					case s.Node == 1:
+						refused++
+						d.answer(s, notLeader(0))
+					default:
+						d.Answered(&s.Call, Answer{Node: s.Node, Follower: true, Leader: named}, d.now)
+					}
+				}
+			}
+		}
+		if waits := slices.ContainsFunc(all, func(r *request) bool { return !r.done }); waits || refused > 3 {
+			t.Errorf("with node %d named, the cut-off node was asked %d times, and calls wait: %t", named, refused, waits)
+		}
+	}
+}
+
+func TestAnOptionalCallEndsIfItsShardIsOutButNotIfThatIsSlow(t *testing.T) {
+	for health, want := range map[Health]bool{Up: false, Suspect: true} {
+		d := newDriver(t)
+		d.health = map[api.NodeID]Health{1: health, 2: health, 3: health}
+		r := d.start(Call{Hedge: true, Optional: true})
+		for !r.done {
+			d.tick()
+		}
+		if out := r.err == ErrShardOut && d.now <= ClientPolicy.SlowAfter; out != want {
+			t.Errorf("with nodes of health %d it ended after %v with %v", health, d.now, r.err)
+		}
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -43,39 +41,36 @@ func (*hotNode) Submit(_ *api.NativeRequest, _ func() bool, respond func(*api.Na
 }
 
 func TestThePagesOfAHotValueGoOnBesideADeadRelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		req := &api.QueryRequest{Table: "t", Index: "i", Match: record.Doc{}.With("merchant", record.Int(1))}
-		index := &api.Index{
-			Name: "i", Build: 1, State: api.Index_READY, Definition: &api.IndexDefinition{Partition: []string{"merchant"}},
-			Ranges: []*api.Range{{Shard: 7}, {Shard: 8, Start: 1 << 63}},
-		}
-		table := &api.Table{Id: 1, Name: "t", Key: []string{"id"}, Indexes: []*api.Index{index}}
-		value, _ := schema.NewIndex(table, index.Definition).Value(req.Match)
-		placed := func(bucket int, node api.NodeID) *api.Shard {
-			return &api.Shard{Id: schema.BucketShard(index.Ranges, value, bucket), PreferredLeader: node, Members: []*api.Member{{Node: node}}}
-		}
-		view := new(topology.View).Apply(&api.Delta{
-			Version: 1, Nodes: []*api.Node{{Id: 1}, {Id: 2}}, Tables: []*api.Table{table}, Shards: []*api.Shard{placed(0, 1), placed(1, 2)},
-		})
-		d := New(Config{
-			Local:       &hotNode{forwardingNode{view: view}},
-			ReadCatalog: func(context.Context, *topology.View) (*topology.View, error) { return view, nil },
-			Dial:        func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed },
-		})
-		defer d.Close()
-		began, ended := time.Now(), make(chan error)
-		for i := range 10 {
-			if _, err := d.Query(t.Context(), req); err != nil {
-				t.Fatalf("page %d: %v", i, err)
-			}
-		}
-		if took := time.Since(began); took == 0 || took > 200*time.Millisecond {
-			t.Errorf("the pages took %v, though one of them, and no other, should have waited for the relay", took)
-		}
-		time.Sleep(relayOutFor)
-		_ = d.StartQuery(Caller{Context: t.Context()}, req, func(_ *api.QueryReply, err error) { ended <- err })
-		if err := <-ended; err != nil {
-			t.Errorf("an asynchronous page: %v", err)
-		}
+	req := &api.QueryRequest{Table: "t", Index: "i", Match: record.Doc{}.With("merchant", record.Int(1))}
+	index := &api.Index{
+		Name: "i", Build: 1, State: api.Index_READY, Definition: &api.IndexDefinition{Partition: []string{"merchant"}},
+		Ranges: []*api.Range{{Shard: 7}, {Shard: 8, Start: 1 << 63}},
+	}
+	table := &api.Table{Id: 1, Name: "t", Key: []string{"id"}, Indexes: []*api.Index{index}}
+	value, _ := schema.NewIndex(table, index.Definition).Value(req.Match)
+	placed := func(bucket int, node api.NodeID) *api.Shard {
+		return &api.Shard{Id: schema.BucketShard(index.Ranges, value, bucket), PreferredLeader: node, Members: []*api.Member{{Node: node}}}
+	}
+	view := new(topology.View).Apply(&api.Delta{
+		Version: 1, Nodes: []*api.Node{{Id: 1}, {Id: 2}}, Tables: []*api.Table{table}, Shards: []*api.Shard{placed(0, 1), placed(1, 2)},
 	})
+	d := New(Config{
+		Local:       &hotNode{forwardingNode{view: view}},
+		ReadCatalog: func(context.Context, *topology.View) (*topology.View, error) { return view, nil },
+		Dial:        func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed },
+	})
+	defer d.Close()
+	for i := range 10 {
+		if _, err := d.Query(t.Context(), req); err != nil {
+			t.Fatalf("page %d: %v", i, err)
+		}
+	}
+	outUntil, ended := &d.relays.outUntil[placed(1, 2).Id], make(chan error)
+	if outUntil.Swap(0) == 0 {
+		t.Error("the relay is still in the draw")
+	}
+	_ = d.StartQuery(Caller{Context: t.Context()}, req, func(_ *api.QueryReply, err error) { ended <- err })
+	if err := <-ended; err != nil || outUntil.Load() == 0 {
+		t.Errorf("an asynchronous page did not pass the relay: %v", err)
+	}
 }

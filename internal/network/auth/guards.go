@@ -41,7 +41,7 @@ var guards = map[reflect.Type]*Guard{
 		Right: scan, table: named, Rate: OneCall, Audit: AsExport,
 		Options: []Option{{Fields: "follow", used: when(func(r *api.ScanRequest) bool { return r.Follow != nil }), Right: feed, Audit: AsExport}},
 		Plain: `table limit cursor index segment segments filter full after project count max_bytes tokens look_back_ms span duplicates
-			bulk max_checked inexact rows_of`,
+			bulk max_checked inexact rows_of assumes`,
 	},
 	of[api.ChangesRequest](): {
 		Right: feed, table: named, Rate: OneCall, Audit: AsExport,

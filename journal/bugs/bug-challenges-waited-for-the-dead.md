@@ -14,6 +14,10 @@
 **Fix.** Only nodes that share a shard are awaited, and [two rules](../recovery/resumed-memory.md#not-waiting-for-the-dead) do without a dead one. A node counts as
 rejoining until it has first met its partners' challenges, and they have met its own.
 
+Other shifts of the new tests showed two smaller waits. A rebooted replica's first question came before the challenge, was dropped, and was repeated only after 200 ms,
+so a gap of 0.25 s still stuck at 7 of 20 shifts. Such questions now pass. And a replica's backoff grew while its partner stood still, so 3 of 20 took over a second to elect.
+It now begins anew when a majority is up again. Both tests pass at all 20.
+
 **Cost.** Two narrow cases of a resumed snapshot are noticed later than before. Beside a dead node, `status` shows a restarted one as rejoining for 2 s.
 
 **Tests.** `TestStallsBesideADeadNodeStopOnlyTheirOwnWrites` and `TestTwoRebootsInQuickTurnBesideADeadNodeNeedNoOperator` failed before, in every case.

@@ -112,7 +112,10 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 	if verdict == rollback.Heed {
 		return frame.Envelopes
 	}
-	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool { return isReplicasTalk(e) && !h.allows(verdict, e.ToShard) })
+	// A recovering replica's question counts towards no majority. It comes in a run's first frame, and is slow to be repeated.
+	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
+		return isReplicasTalk(e) && e.GetRejoinQuery() == nil && !h.allows(verdict, e.ToShard)
+	})
 }
 
 func (h *Host) allows(verdict rollback.Verdict, shard api.ShardID) bool {

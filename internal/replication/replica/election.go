@@ -59,6 +59,8 @@ type election struct {
 
 	campaignAt time.Duration
 	backoff    time.Duration
+	// lackedVoters says that too few voters were up at its last campaign, so that the backoff shows nothing.
+	lackedVoters bool
 	// The term at this replica's last campaign, and its time.
 	campaignedIn api.Term
 	campaignedAt time.Duration
@@ -353,7 +355,7 @@ func (r *replica) leaderLost(step time.Duration) {
 	r.touch()
 	r.flush() // Raft reports only changes, and must see this one before the leader's next message.
 	now, wait := r.set.Lane.Now(), time.Duration(r.rank())*step
-	r.leader, r.backoff, r.campaignAt = 0, campaignWait, now+wait
+	r.leader, r.backoff, r.campaignAt, r.lackedVoters = 0, campaignWait, now+wait, false
 	if held := r.heldVote; held != nil && now-r.heldAt < maxCampaignWait {
 		r.heldVote = nil
 		r.receiveVote(held)
@@ -383,6 +385,9 @@ func (r *replica) tickFollower(now time.Duration) {
 	switch {
 	case r.term != nil:
 	case r.leader == 0:
+		if r.lackedVoters && r.hasMajorityUp() {
+			r.lackedVoters, r.backoff, r.campaignAt = false, campaignWait, min(r.campaignAt, now+time.Duration(r.rank())*stagger)
+		}
 		// No request for votes, nor any answer, leaves before the sync. To begin again meanwhile would only void them.
 		if now >= max(r.campaignAt, r.succession.until) && len(r.syncing) == 0 {
 			r.campaign()
@@ -416,16 +421,19 @@ func (r *replica) campaign() {
 	}
 	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(wait)
 	r.backoff, r.campaignedAt = min(r.backoff*3/2, longest), r.set.Lane.Now()
+	r.lackedVoters = !r.hasMajorityUp()
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
 }
 
+func (r *replica) isUp(id api.ReplicaID) bool { return !r.set.Peer(r.nodeOf(id)).Down }
+
+func (r *replica) hasMajorityUp() bool { return r.applied.Group.IsMajority(r.voters(), r.isUp) }
+
 // needsChallengedVoter reports whether this replica has a majority only with a voter whose node is up, and not heeded yet.
 func (r *replica) needsChallengedVoter() bool {
-	up := func(id api.ReplicaID) bool { return !r.set.Peer(r.nodeOf(id)).Down }
-	heeded := func(id api.ReplicaID) bool { return id == r.id || up(id) && r.set.Heeds(r.nodeOf(id), r.shard) }
-	group := r.applied.Group
-	return r.set.Heeds != nil && group.IsMajority(r.voters(), up) && !group.IsMajority(r.voters(), heeded)
+	heeded := func(id api.ReplicaID) bool { return id == r.id || r.isUp(id) && r.set.Heeds(r.nodeOf(id), r.shard) }
+	return r.set.Heeds != nil && r.hasMajorityUp() && !r.applied.Group.IsMajority(r.voters(), heeded)
 }
 
 // needsSickVoter reports whether this replica is well, and has a majority only with a voter that is sick.

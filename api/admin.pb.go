@@ -2949,7 +2949,9 @@ type NodeStatus struct {
 	Detours        []NodeID        `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	OtherHistories *OtherHistories `protobuf:"bytes,31,opt,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
 	// Unless empty, why its marker would not outlast its process. A crash then counts as a reboot.
-	NoMarker      string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	NoMarker string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	// Random, and new at each start of the node. It is 0 while the node or the catalog is down, or the catalog's leader runs 0.2.0.
+	Run           uint64 `protobuf:"fixed64,7,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3059,6 +3061,13 @@ func (x *NodeStatus) GetNoMarker() string {
 		return x.NoMarker
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 // OtherHistories is what a node keeps of histories that the cluster has left, and whom it has met with another.
@@ -3877,7 +3886,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x11 \x03(\v2\x16.ledgerline.v1.SettingR\bsettings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
-	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
+	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xc1\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -3891,7 +3900,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adetours\x18< \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\adetours\x12F\n" +
 	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\x12\x1c\n" +
-	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\"w\n" +
+	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\x12\x10\n" +
+	"\x03run\x18\a \x01(\x06R\x03run\"w\n" +
 	"\x0eOtherHistories\x12\x1b\n" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +

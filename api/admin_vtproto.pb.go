@@ -1089,6 +1089,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Damage = m.Damage.CloneVT()
 	r.OtherHistories = m.OtherHistories.CloneVT()
 	r.NoMarker = m.NoMarker
+	r.Run = m.Run
 	if rhs := m.Detours; rhs != nil {
 		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3138,6 +3139,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Rejoining != that.Rejoining {
+		return false
+	}
+	if this.Run != that.Run {
 		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
@@ -6267,6 +6271,12 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Rejoining != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rejoining))
 		i--
@@ -8074,6 +8084,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Rejoining != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rejoining))
+	}
+	if m.Run != 0 {
+		n += 9
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -14989,6 +15002,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

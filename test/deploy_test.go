@@ -3,7 +3,9 @@ package test
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
@@ -53,5 +55,12 @@ func TestTheStatefulSetDeclaresEveryVolumeThatItMounts(t *testing.T) {
 				t.Errorf("the volume %s is mounted, but not declared", mount.Name)
 			}
 		}
+	}
+}
+
+func TestTheUnitsFilterFailsACallAndKillsNoNode(t *testing.T) {
+	unit, err := fs.ReadFile(repository, "deploy/ledgerline.service")
+	if err != nil || !strings.Contains(string(unit), "\nSystemCallErrorNumber=EPERM\n") {
+		t.Errorf("a call that an older systemd does not list would end the node: %v", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -28,8 +29,13 @@ type Reader struct {
 
 // NewReader returns the reader of a node with so much memory.
 func NewReader(s store.Store, memoryBytes int64) *Reader {
-	return &Reader{s, memoryBytes / readerMemoryPart, semaphore.NewWeighted(1)}
+	r := &Reader{memoryBytes: memoryBytes / readerMemoryPart, turn: semaphore.NewWeighted(1)}
+	r.store = store.Bounded(s, r.maxFileBytes())
+	return r
 }
+
+// maxFileBytes holds whatever the manifest says, since others may be able to write it. A larger file is left to the command.
+func (r *Reader) maxFileBytes() int64 { return max(r.memoryBytes, fileMemoryBytes) }
 
 // Load is a frontend.BackupLoader.
 func (r *Reader) Load(ctx context.Context, req *api.LoadBackupRequest, load loader, rows *atomic.Int64) (int64, error) {
@@ -63,6 +69,8 @@ func (r *Reader) load(ctx context.Context, req *api.LoadBackupRequest, load load
 		return 0, err
 	} else if !bytes.Equal(whole.digest(), req.Files) {
 		return 0, errors.New("the node sees other files of the backup, as after a prune")
+	} else if slices.ContainsFunc(whole.files, func(f archive.File) bool { return f.RawBytes > r.maxFileBytes() }) {
+		return 0, errors.New("a file of the backup is too large for the node's memory")
 	}
 	whole.workers, whole.memoryBytes = int(min(max(r.memoryBytes/fileMemoryBytes, 1), DefaultWorkers)), r.memoryBytes
 	return whole.shareOf(int(req.Share), int(req.Shares)).withRows(rows.Store).loadInto(ctx, req.Table, load)

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
@@ -105,7 +106,18 @@ type pass struct {
 	advance func(rows int64)
 
 	mu   sync.Mutex
-	last map[string]lastChange // by key
+	last map[string]lastChange // by shortened key
+	// unreported is half of the changes' rows. They count as they are passed on, so that a pass shows progress until its end.
+	unreported int64
+}
+
+// shorten returns a digest in place of a long key, so that none takes more than heldRowBytes allows for.
+func shorten(key []byte) []byte {
+	if len(key) < sha256.Size {
+		return key
+	}
+	digest := sha256.Sum256(key)
+	return digest[:]
 }
 
 // lastChange has no record if it is a delete, and then a key.
@@ -129,6 +141,10 @@ func (p *pass) eachFile(ctx context.Context, kind archive.Kind, use useRows) err
 			}
 			p.mu.Lock()
 			defer p.mu.Unlock()
+			if kind == archive.Changes {
+				p.unreported += f.Rows / 2
+				f.Rows -= f.Rows / 2
+			}
 			p.advance(f.Rows)
 			return err
 		})
@@ -146,7 +162,8 @@ func (p *pass) keyOf(c *api.Change) (key []byte, err error) {
 	if err != nil {
 		return nil, errors.Join(errors.New("a record of the backup does not fit its table"), err)
 	}
-	if hash := schema.RecordHash(p.table, key); hash < p.span.First || hash > p.span.Last {
+	// Not by the hash that places the record, since one partition may have nearly all the changes.
+	if hash := schema.Hash(key); hash < p.span.First || hash > p.span.Last {
 		return nil, nil
 	}
 	return key, nil
@@ -159,7 +176,7 @@ func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error)
 			return err
 		}
 		if p.shares > 0 && schema.Hash(keys[i])%p.shares != p.share {
-			c.Record = nil // As for a delete, this share only leaves the key's older record out.
+			c.Key, c.Record = nil, nil // As for a delete, this share only leaves the key's older record out.
 		}
 	}
 	p.mu.Lock()
@@ -169,8 +186,8 @@ func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error)
 		if key == nil || c.TimeUs <= p.baseUs || c.TimeUs > p.atUs {
 			continue
 		}
-		if c.TimeUs > p.last[string(key)].timeUs {
-			p.last[string(key)] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Key), bytes.Clone(c.Record)}
+		if c.TimeUs > p.last[string(shorten(key))].timeUs {
+			p.last[string(shorten(key))] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Key), bytes.Clone(c.Record)}
 		}
 		if p.receipt != nil && len(c.Receipt) > 0 {
 			p.receipt(key, bytes.Clone(c.Receipt))
@@ -186,7 +203,7 @@ func (p *pass) emitUnchanged(ctx context.Context, records []*api.Change) error {
 		if err != nil {
 			return err
 		}
-		if _, changed := p.last[string(key)]; key != nil && !changed {
+		if _, changed := p.last[string(shorten(key))]; key != nil && !changed {
 			unchanged = append(unchanged, c)
 		}
 	}
@@ -196,7 +213,13 @@ func (p *pass) emitUnchanged(ctx context.Context, records []*api.Change) error {
 func (p *pass) emitChanged(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(p.workers)
-	emit := func(records []*api.Change) { workers.Go(func() error { return p.emit(ctx, records) }) }
+	emit := func(records []*api.Change) {
+		workers.Go(func() error {
+			err := p.emit(ctx, records)
+			p.report(int64(len(records)) / 2)
+			return err
+		})
+	}
 	var records []*api.Change
 	size := 0
 	for _, c := range p.last {
@@ -210,7 +233,17 @@ func (p *pass) emitChanged(ctx context.Context) error {
 		}
 	}
 	emit(records)
-	return workers.Wait()
+	err := workers.Wait()
+	p.report(p.unreported)
+	return err
+}
+
+func (p *pass) report(rows int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rows = min(rows, p.unreported)
+	p.unreported -= rows
+	p.advance(rows)
 }
 
 // interleaved orders files for some workers. A backup reads DefaultWorkers shards at a time, so neighbouring files come from so

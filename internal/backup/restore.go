@@ -53,6 +53,8 @@ type RestoreOptions struct {
 	Workers int
 	// MemoryBytes bounds the changes that are held at a time. With more, the files are read several times.
 	MemoryBytes int64
+	// StallTimeout is how long a node that loads its share may get no further, or 0 for a minute.
+	StallTimeout time.Duration
 	// Progress is told how many rows a step has gone through. Its calls do not overlap.
 	Progress func(step string, done, total int64)
 	// Resuming is told if the moment is that of an interrupted run, and so may not be the last.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -30,6 +31,9 @@ const (
 	maxSharesPerNode, recordsPerChange = 4, 4
 	// A node must say within this time whether it can read the backup.
 	offerTimeout = 3 * time.Second
+	// A share at which so many nodes have failed is likely to be the cause, so no further node gets it.
+	maxFailuresPerShare = 2
+	usualStallTimeout   = time.Minute
 )
 
 // shareOf returns one of several replays that together pass on what r does.
@@ -121,6 +125,9 @@ type sharing struct {
 	rows    []int64 // that each share has gone through
 	records int64
 	failed  map[api.NodeID]bool
+	// failures counts those of each share. withheld has the shares that only the command may still take.
+	failures []int
+	withheld []int
 }
 
 // loadTable is loadInto by the nodes, as far as they can.
@@ -140,7 +147,7 @@ func (r *restore) loadTable(ctx context.Context, t *target, table api.TableID) (
 	each := int(min(max(recordBytes/(int64(len(nodes))*recordsPerChange*changeBytes+1), 1), maxSharesPerNode))
 	shares := each * len(nodes)
 	s := &sharing{restore: r, target: t, table: table, total: total, left: make(chan int, shares)}
-	s.rows, s.failed = make([]int64, shares), map[api.NodeID]bool{}
+	s.rows, s.failures, s.failed = make([]int64, shares), make([]int, shares), map[api.NodeID]bool{}
 	for i := range shares { // Neighbouring shares have the same shards, so they do not run together.
 		s.left <- i%len(nodes)*each + i/len(nodes)
 	}
@@ -151,6 +158,9 @@ func (r *restore) loadTable(ctx context.Context, t *target, table api.TableID) (
 		}
 		readers.Wait()
 		nodes = slices.DeleteFunc(nodes, func(n *api.Node) bool { return s.failed[n.Id] })
+	}
+	for _, share := range s.withheld {
+		s.left <- share
 	}
 	for len(s.left) > 0 && err == nil {
 		share := <-s.left
@@ -175,15 +185,39 @@ func (s *sharing) keepBusy(ctx context.Context, n *api.Node) {
 		}
 		var records int64
 		req.Share = uint32(share)
-		records, err = s.client.LoadBackup(ctx, n.Address, req, func(rows int64) { s.advance(share, rows) })
+		records, err = s.loadUnlessStalled(ctx, n, req)
 		s.mu.Lock()
 		if s.records += records; err != nil {
-			s.left <- share
+			if s.failures[share]++; s.failures[share] < maxFailuresPerShare {
+				s.left <- share
+			} else {
+				s.withheld = append(s.withheld, share)
+			}
 			s.failed[n.Id] = true
 			s.warnOfReader(t, n, err)
 		}
 		s.mu.Unlock()
 	}
+}
+
+// loadUnlessStalled gives up on a node that lives and answers, but gets no further, as when its mount hangs.
+func (s *sharing) loadUnlessStalled(ctx context.Context, n *api.Node, req *api.LoadBackupRequest) (int64, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	patience := cmp.Or(s.StallTimeout, usualStallTimeout)
+	stalled := time.AfterFunc(patience, func() { giveUp(fmt.Errorf("it got no further in %v", patience)) })
+	defer stalled.Stop()
+	var reached int64
+	records, err := s.client.LoadBackup(ctx, n.Address, req, func(rows int64) {
+		if s.advance(int(req.Share), rows); rows > reached {
+			reached = rows
+			stalled.Reset(patience)
+		}
+	})
+	if err != nil {
+		return 0, cmp.Or(context.Cause(ctx), err)
+	}
+	return records, nil
 }
 
 func (s *sharing) advance(share int, rows int64) {

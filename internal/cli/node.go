@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/pprof"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -21,6 +23,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
+	"github.com/ledgerline/ledgerline/internal/sys/logqueue"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
@@ -53,6 +56,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				return err
 			}
 			cfg.Log = newLogger(logLevel, logJSON)
+			context.AfterFunc(cmd.Context(), func() { time.AfterFunc(maxStop, func() { abandonStop(cfg.Log) }) })
 			if !thisRestart().wait(cmd.Context()) {
 				return nil
 			}
@@ -216,12 +220,24 @@ func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	go memory.ReleaseWhenIdle(ctx, cfg.MemoryBytes)
 }
 
-func newLogger(level slog.Level, asJSON bool) *slog.Logger {
+func newLogger(level slog.Level, asJSON bool) (log *slog.Logger) {
+	out := logqueue.New(os.Stderr, func(lines int64) { log.Warn("nobody read the log for a while, so lines are missing", "lines", lines) })
 	options := &slog.HandlerOptions{Level: level}
 	if asJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(out, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(out, options))
+}
+
+// maxStop is just within the time that the shipped unit allows.
+const maxStop = 55 * time.Second
+
+// abandonStop ends a process whose stop hangs, as a crash would, and says where it hung.
+func abandonStop(log *slog.Logger) {
+	var stacks strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // A builder cannot fail.
+	log.Error("the node has not stopped in time, and ends as it is", "after", maxStop, "goroutines", stacks.String())
+	os.Exit(1)
 }
 
 // readFlags sets, from a YAML file, the flags that the command line has not.

@@ -23,7 +23,9 @@ const (
 	maxRolledAtOnce = 32
 	// statusTrails is how long the status may still show a node that has stopped as healthy.
 	statusTrails = 4 * time.Second
-	rollPoll     = 500 * time.Millisecond
+	// unseenRestart is how long a node is watched whose run the catalog does not tell. A quick restart may never show as down.
+	unseenRestart = time.Minute
+	rollPoll      = 500 * time.Millisecond
 )
 
 func rollCommand() *cobra.Command {
@@ -34,8 +36,8 @@ func rollCommand() *cobra.Command {
 in $HOST. The line must stop the node, and see to it that it starts again.
 
 Nodes of one zone go together, as far as every shard keeps a healthy majority. The next go
-once those have caught up. If a line fails, or no node can be spared for --wait, the
-command stops, and names the nodes that are left.`,
+once those have restarted and caught up. If a line fails, its node has not restarted within
+--wait, or no node can be spared for so long, the command stops, and names the nodes that are left.`,
 		Example: `  ledgerline roll 'ssh "$HOST" sudo systemctl restart ledgerline'
   ledgerline roll 'kubectl delete pod "$NODE"'`,
 		Args: argsFrom(1, 1),
@@ -46,7 +48,8 @@ command stops, and names the nodes that are left.`,
 		if err != nil {
 			return err
 		}
-		var left, last []*api.Node
+		var left []*api.Node
+		var last []*api.NodeStatus
 		for _, n := range status.Nodes {
 			if n.Up {
 				left = append(left, n.Node)
@@ -56,7 +59,13 @@ command stops, and names the nodes that are left.`,
 		}
 		slices.SortStableFunc(left, func(a, b *api.Node) int { return cmp.Compare(a.Zone, b.Zone) })
 		for {
-			next, err := r.awaitNextStep(ctx, last, left, *wait)
+			var next []*api.Node
+			err := r.awaitStatus(ctx, *wait, func(status *api.StatusReply) (err error) {
+				if next, err = nextStep(status, last, left); err == nil {
+					last = statusesOf(status, next)
+				}
+				return err
+			})
 			if err == nil && len(next) == 0 {
 				r.say("Done.")
 				return nil
@@ -65,10 +74,14 @@ command stops, and names the nodes that are left.`,
 				r.say("Restarting %s.", namesOf(next))
 				err = runForEach(ctx, cmd, args[0], next)
 			}
+			if err == nil {
+				watch := &restarts{awaited: slices.Clone(last), orderedAt: time.Now()}
+				err = r.awaitStatus(ctx, *wait, func(status *api.StatusReply) error { return watch.see(status, time.Now()) })
+			}
 			if err != nil {
 				return fmt.Errorf("the roll has stopped, since %w\nNodes that are left: %s", err, cmp.Or(namesOf(left), "none"))
 			}
-			last, left = next, slices.DeleteFunc(left, func(n *api.Node) bool { return slices.Contains(next, n) })
+			left = slices.DeleteFunc(left, func(n *api.Node) bool { return slices.Contains(next, n) })
 			select {
 			case <-ctx.Done():
 			case <-time.After(statusTrails):
@@ -77,33 +90,76 @@ command stops, and names the nodes that are left.`,
 	})
 }
 
-// awaitNextStep waits until the last nodes are back, and returns those that can go next. That is none only if none is left.
-func (r *remote) awaitNextStep(ctx context.Context, last, left []*api.Node, wait time.Duration) ([]*api.Node, error) {
+// awaitStatus waits for a status from the catalog that passes a check, and otherwise returns the last complaint.
+func (r *remote) awaitStatus(ctx context.Context, wait time.Duration, check func(*api.StatusReply) error) error {
 	for deadline := time.Now().Add(wait); ; {
-		var next []*api.Node
 		status, err := r.Status(ctx, &api.StatusRequest{})
-		if err == nil {
-			next, err = nextStep(status, last, left)
+		if err == nil && !status.CatalogUp {
+			err = errors.New("the catalog does not answer")
+		} else if err == nil {
+			err = check(status)
 		}
 		if err == nil || time.Now().After(deadline) {
-			return next, err
+			return err
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		case <-time.After(rollPoll):
 		}
 	}
 }
 
-func nextStep(status *api.StatusReply, last, left []*api.Node) ([]*api.Node, error) {
-	if !status.CatalogUp {
-		return nil, errors.New("the catalog does not answer")
+// statusOf goes by the name, since a node may come back with a new store. It returns nil if there is none.
+func statusOf(status *api.StatusReply, node *api.Node) *api.NodeStatus {
+	for _, n := range status.Nodes {
+		if n.Node.Name == node.Name && n.Node.State != api.Node_REPLACED {
+			return n
+		}
 	}
-	for _, node := range last {
-		isBack := func(n *api.NodeStatus) bool { return n.Node.Name == node.Name && n.Up && n.Rejoining == 0 }
-		if !slices.ContainsFunc(status.Nodes, isBack) {
-			return nil, fmt.Errorf("node %s is not back", node.Name)
+	return nil
+}
+
+func statusesOf(status *api.StatusReply, nodes []*api.Node) (found []*api.NodeStatus) {
+	for _, node := range nodes {
+		found = append(found, cmp.Or(statusOf(status, node), &api.NodeStatus{Node: node}))
+	}
+	return found
+}
+
+// restarts watches the nodes of one step. A line may return long before its node stops, as one that orders a reboot does.
+type restarts struct {
+	// awaited are as they were before the order.
+	awaited   []*api.NodeStatus
+	orderedAt time.Time
+}
+
+// see returns nil once the earlier run of every node has ended.
+func (w *restarts) see(status *api.StatusReply, now time.Time) error {
+	w.awaited = slices.DeleteFunc(w.awaited, func(before *api.NodeStatus) bool {
+		switch n := statusOf(status, before.Node); {
+		case n == nil:
+			return false
+		case before.Run != 0 && n.Run != 0:
+			return n.Run != before.Run
+		case before.Run != 0 && !n.Up: // It may only be cut off, and still have its stop before it.
+			return false
+		default: // The catalog's leader runs 0.2.0, or did.
+			changed := n.Node.NewestFormat != before.Node.NewestFormat || n.Node.Incarnation != before.Node.Incarnation
+			return !n.Up || changed || now.Sub(w.orderedAt) > unseenRestart
+		}
+	})
+	if len(w.awaited) > 0 {
+		return fmt.Errorf("node %s has not restarted", w.awaited[0].Node.Name)
+	}
+	return nil
+}
+
+// nextStep returns the nodes that can go next, once the last are back. That is none only if none is left.
+func nextStep(status *api.StatusReply, last []*api.NodeStatus, left []*api.Node) ([]*api.Node, error) {
+	for _, before := range last {
+		if n := statusOf(status, before.Node); !n.GetUp() || n.Rejoining > 0 {
+			return nil, fmt.Errorf("node %s is not back", before.Node.Name)
 		}
 	}
 	var next []*api.Node

@@ -163,11 +163,11 @@ func (f *faulty) Delete(ctx context.Context, name string) error {
 	return f.Store.Delete(ctx, name)
 }
 
-func (f *faulty) Get(ctx context.Context, name string) ([]byte, error) {
+func (f *faulty) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if f.left.Add(-1) < 0 {
 		return nil, errFaulty
 	}
-	return f.Store.Get(ctx, name)
+	return f.Store.Get(ctx, name, maxBytes)
 }
 
 // The scenarios share a cluster, and each drops what it has made, since a backup takes every table.

@@ -53,11 +53,11 @@ func (u *unlucky) Delete(ctx context.Context, name string) error {
 	return u.call(func() error { return u.Store.Delete(ctx, name) })
 }
 
-func (u *unlucky) Get(ctx context.Context, name string) ([]byte, error) {
+func (u *unlucky) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if u.left.Add(-1) == 0 {
 		return nil, errFaulty
 	}
-	return u.Store.Get(ctx, name)
+	return u.Store.Get(ctx, name, maxBytes)
 }
 
 func (u *unlucky) List(ctx context.Context) (map[string]int64, error) {

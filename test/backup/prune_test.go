@@ -91,11 +91,11 @@ func (o *overtaken) Swap(ctx context.Context, name string, old, data []byte) err
 	return o.Store.Swap(ctx, name, old, data)
 }
 
-func (o *overtaken) Get(ctx context.Context, name string) ([]byte, error) {
+func (o *overtaken) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if name != "manifest.json" {
 		o.overtake()
 	}
-	return o.Store.Get(ctx, name)
+	return o.Store.Get(ctx, name, maxBytes)
 }
 
 func TestPrune(t *testing.T) {

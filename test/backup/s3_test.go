@@ -107,7 +107,7 @@ func TestABucketKeepsTheContractOfAStore(t *testing.T) {
 
 	missing, err := store.Open("s3://missing/shop?region=local&endpoint=" + endpoint)
 	r.check(err)
-	if _, err := missing.Get(t.Context(), "manifest.json"); err == nil || errors.Is(err, fs.ErrNotExist) {
+	if _, err := missing.Get(t.Context(), "manifest.json", 1<<30); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a missing bucket passes for an empty one: %v", err)
 	}
 }
@@ -116,12 +116,12 @@ func checkStore(r rig, place string) {
 	ctx := r.Context()
 	s, err := store.Open(place)
 	r.check(err)
-	if _, err := s.Get(ctx, "t/a"); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.Get(ctx, "t/a", 1<<30); !errors.Is(err, fs.ErrNotExist) {
 		r.Fatalf("a missing file gives %v", err)
 	}
 	large := bytes.Repeat([]byte("0123456789"), 1<<20)
 	r.check(errors.Join(s.Put(ctx, "t/a", large), s.Put(ctx, "t/b", []byte{1}), s.Put(ctx, "nested/t/c", []byte{1})))
-	if got, err := s.Get(ctx, "t/a"); err != nil || !bytes.Equal(got, large) {
+	if got, err := s.Get(ctx, "t/a", 1<<30); err != nil || !bytes.Equal(got, large) {
 		r.Fatalf("got %d bytes back: %v", len(got), err)
 	}
 	r.check(errors.Join(s.Delete(ctx, "t/b"), s.Delete(ctx, "t/b")))
@@ -142,7 +142,7 @@ func checkStore(r rig, place string) {
 		if rivals.Wait(); winners.Load() != 1 {
 			r.Fatalf("%d swaps of %q succeeded", winners.Load(), old)
 		}
-		old, err = s.Get(ctx, "manifest.json")
+		old, err = s.Get(ctx, "manifest.json", 1<<30)
 		r.check(err)
 	}
 	if names, err := s.List(ctx); err != nil || len(names) != 1 || names["t/a"] == 0 {

@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
@@ -23,11 +25,11 @@ type counted struct {
 	reads atomic.Int64
 }
 
-func (c *counted) Get(ctx context.Context, name string) ([]byte, error) {
+func (c *counted) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.Contains(name, "/records-") {
 		c.reads.Add(1)
 	}
-	return c.Store.Get(ctx, name)
+	return c.Store.Get(ctx, name, maxBytes)
 }
 
 func TestNodesReadABackupThemselves(t *testing.T) {
@@ -85,5 +87,36 @@ func TestNodesReadABackupThemselves(t *testing.T) {
 	r.check(errors.Join(err, os.Truncate(files[0], 300)))
 	if reads, warnings := restore("damaged_there", nil); reads == 0 || reads == all || warnings == 0 {
 		t.Errorf("with a file that no node can read, the command read %d of %d and gave %d warnings", reads, all, warnings)
+	}
+}
+
+// Pipes stand in for a mount that has stopped answering.
+func TestARestoreGoesOnWithoutANodeWhoseFolderHangs(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	sound, hung := filepath.Join(dir, "sound"), filepath.Join(dir, "hung")
+	r := newRig(t, local.Config{Args: func(i int) []string { return []string{"--restore-from", []string{hung, sound, sound}[i]} }})
+	place, err := store.Open(sound)
+	r.check(err)
+	r.createAccounts("accounts", 1500)
+	b, err := backup.Open(t.Context(), r.Client, place, backup.Options{FileBytes: 25})
+	r.check(err)
+	r.check(errors.Join(b.Cut(t.Context()), os.CopyFS(hung, os.DirFS(sound))))
+	files, err := filepath.Glob(filepath.Join(hung, "*", "records-*"))
+	r.check(err)
+	for _, file := range files {
+		r.check(errors.Join(os.Remove(file), syscall.Mkfifo(file, 0o600)))
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	restored, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "restored", StallTimeout: 3 * time.Second})
+	r.check(err)
+	if r.has("restored", r.read("accounts")); !strings.Contains(strings.Join(restored.Warnings, "\n"), "node n1 could not load") {
+		t.Errorf("it warns of %q", restored.Warnings)
+	}
+	began := time.Now()
+	if r.cluster.Terminate(0); time.Since(began) > 40*time.Second {
+		t.Errorf("that node took %v to stop", time.Since(began))
 	}
 }

@@ -328,14 +328,14 @@ type reads struct {
 	seen         sync.Map
 }
 
-func (r *reads) Get(ctx context.Context, name string) ([]byte, error) {
+func (r *reads) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.Contains(name, "/changes-") {
 		r.calls.Add(1)
 		if _, again := r.seen.LoadOrStore(name, true); !again {
 			r.files.Add(1)
 		}
 	}
-	return r.Store.Get(ctx, name)
+	return r.Store.Get(ctx, name, maxBytes)
 }
 
 func TestAStandbyReadsALongBacklogOnce(t *testing.T) {
@@ -367,11 +367,11 @@ type withheld struct {
 	table string
 }
 
-func (w withheld) Get(ctx context.Context, name string) ([]byte, error) {
+func (w withheld) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.HasPrefix(name, "table-"+w.table+"/changes") {
 		return nil, errFaulty
 	}
-	return w.Store.Get(ctx, name)
+	return w.Store.Get(ctx, name, maxBytes)
 }
 
 func TestAPromotionEndsACutThatTheFollowerLeftInPart(t *testing.T) {
@@ -411,7 +411,7 @@ type paused struct {
 	once            sync.Once
 }
 
-func (p *paused) Get(ctx context.Context, name string) ([]byte, error) {
+func (p *paused) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.Contains(name, "/changes-") {
 		p.once.Do(func() {
 			close(p.reached)
@@ -421,7 +421,7 @@ func (p *paused) Get(ctx context.Context, name string) ([]byte, error) {
 			}
 		})
 	}
-	return p.Store.Get(ctx, name)
+	return p.Store.Get(ctx, name, maxBytes)
 }
 
 func TestAFollowerThatWakesAfterAnotherHasTakenOverUndoesNothing(t *testing.T) {

@@ -64,6 +64,7 @@ func TestARollGoesZoneByZoneAndStopsBeforeItWouldStallAShard(t *testing.T) {
 		t.Errorf("the roll says:\n%s", said)
 	}
 
+	roll("true", "--wait", "10s").refuses(t, "node n1 has not restarted")
 	roll("exit 3").refuses(t, "has failed")
 	cluster.Kill(2)
 	cluster.Kill(5)

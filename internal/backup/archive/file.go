@@ -45,6 +45,13 @@ type File struct {
 	MaxVersion api.LSN `json:"max_version,omitempty"`
 }
 
+const (
+	// maxRawBytes is far beyond a file of the usual size that ends with the largest transaction.
+	maxRawBytes = 2 << 30
+	// decoderSlack lets the decoder copy whole words up to the end.
+	decoderSlack = 64
+)
+
 // The options are right, so neither can fail.
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
@@ -52,7 +59,7 @@ var (
 		return e
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 		return d
 	})
 )
@@ -74,7 +81,7 @@ func (f *File) put(ctx context.Context, s store.Store, table string, data []byte
 }
 
 func (f *File) get(ctx context.Context, s store.Store) ([]byte, error) {
-	switch data, err := get(ctx, s, f.Name); {
+	switch data, err := get(ctx, s, f.Name, f.Bytes); {
 	case err != nil:
 		return nil, err
 	case int64(len(data)) != f.Bytes:
@@ -93,7 +100,10 @@ func (f *File) Read(ctx context.Context, s store.Store) ([]*api.Change, error) {
 		return nil, err
 	}
 	var content api.ChangesReply
-	if data, err = decoder().DecodeAll(data, nil); err == nil { // The frame says how much room it needs.
+	if f.RawBytes < 0 || f.RawBytes > maxRawBytes {
+		return nil, damaged(s, f.Name, "the manifest gives it an impossible size")
+	}
+	if data, err = decoder().DecodeAll(data, make([]byte, 0, f.RawBytes+decoderSlack)); err == nil {
 		err = content.UnmarshalVTUnsafe(data)
 	}
 	if err != nil || int64(len(content.Changes)) != f.Rows {

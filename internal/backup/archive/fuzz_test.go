@@ -23,7 +23,7 @@ func (s inMemory) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
-func (s inMemory) Get(_ context.Context, name string) ([]byte, error) {
+func (s inMemory) Get(_ context.Context, name string, _ int64) ([]byte, error) {
 	if s.files[name] == nil {
 		return nil, fs.ErrNotExist
 	}

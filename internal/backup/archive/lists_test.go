@@ -24,7 +24,7 @@ func (c *counted) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
-func (c *counted) Get(_ context.Context, name string) ([]byte, error) {
+func (c *counted) Get(_ context.Context, name string, _ int64) ([]byte, error) {
 	if c.reads.Add(1); c.files[name] == nil {
 		return nil, fs.ErrNotExist
 	}

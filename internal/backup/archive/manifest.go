@@ -151,8 +151,11 @@ func damaged(s store.Store, name, fault string) *Damage {
 	return &Damage{Place: s.String(), Name: name, Fault: "is damaged: " + fault}
 }
 
-func get(ctx context.Context, s store.Store, name string) ([]byte, error) {
-	data, err := s.Get(ctx, name)
+func get(ctx context.Context, s store.Store, name string, size int64) ([]byte, error) {
+	data, err := s.Get(ctx, name, size)
+	if errors.Is(err, store.ErrTooLarge) {
+		return nil, damaged(s, name, "it is too large")
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, &Damage{Place: s.String(), Name: name, Fault: "is missing", Missing: true}
 	}
@@ -169,13 +172,18 @@ func seal(body []byte) []byte {
 	return fmt.Append(nil, sealHead, checksum(body), sealMiddle, string(body), sealTail)
 }
 
+// maxManifestBytes is far beyond any sound one, whose long lists of files are files of their own.
+const maxManifestBytes = 1 << 30
+
 // ErrNoBackup says that a place has no manifest.
 var ErrNoBackup = errors.New("there is no backup")
 
 // Load reads a backup's manifest.
 func Load(ctx context.Context, s store.Store) (*Manifest, error) {
-	sealed, err := s.Get(ctx, manifestName)
-	if errors.Is(err, fs.ErrNotExist) {
+	sealed, err := s.Get(ctx, manifestName, maxManifestBytes)
+	if errors.Is(err, store.ErrTooLarge) {
+		return nil, damaged(s, manifestName, "it is too large")
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w at %v: it has no %s", ErrNoBackup, s, manifestName)
 	} else if err != nil {
 		return nil, err

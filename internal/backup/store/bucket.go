@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// transferTimeout is for one file, so that a server that trickles cannot stop a backup for good.
-	transferTimeout = 5 * time.Minute
 	// The S3 client repeats a request only until the headers of its reply have come. One whose body breaks off, or that meets a conflict, is made
 	// so many times, with a pause that doubles.
 	maxTries   = 8
@@ -75,12 +72,12 @@ func (b bucket) put(ctx context.Context, name string, data []byte, options minio
 
 func (b bucket) key(name string) string { return strings.TrimPrefix(b.prefix+"/"+name, "/") }
 
-func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	data, _, err := b.get(ctx, name)
+func (b bucket) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
+	data, _, err := b.get(ctx, name, maxBytes)
 	return data, err
 }
 
-func (b bucket) get(ctx context.Context, name string) (data []byte, etag string, _ error) {
+func (b bucket) get(ctx context.Context, name string, maxBytes int64) (data []byte, etag string, _ error) {
 	err := repeat(ctx, func() (brokeOff bool, _ error) {
 		ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 		defer cancel()
@@ -90,8 +87,8 @@ func (b bucket) get(ctx context.Context, name string) (data []byte, etag string,
 		}
 		defer body.Close()
 		etag = info.ETag
-		data, err = io.ReadAll(body)
-		return err != nil, err
+		data, err = readWithin(body, info.Size, maxBytes)
+		return err != nil && !errors.Is(err, ErrTooLarge), err
 	})
 	return data, etag, b.explain(name, err)
 }
@@ -123,7 +120,9 @@ func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
 
 func (b bucket) swap(ctx context.Context, name string, old, data []byte) error {
 	var condition minio.PutObjectOptions
-	switch found, etag, err := b.get(ctx, name); {
+	switch found, etag, err := b.get(ctx, name, int64(len(old))); {
+	case errors.Is(err, ErrTooLarge):
+		return ErrChanged
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case !bytes.Equal(found, old):
@@ -142,7 +141,7 @@ func (b bucket) swap(ctx context.Context, name string, old, data []byte) error {
 		return b.Put(ctx, name, data)
 	}
 	// The S3 client repeats a write whose reply was lost, and the condition then fails against the first try.
-	switch found, failure := b.Get(ctx, name); {
+	switch found, failure := b.Get(ctx, name, int64(len(data))); {
 	case failure == nil && bytes.Equal(found, data):
 		return nil
 	case status == http.StatusPreconditionFailed:

@@ -68,8 +68,13 @@ func Encrypted(s Store, key []byte) (Store, error) {
 	return e, err
 }
 
+// storedBytes returns the most that a file of some size takes.
+func (e *encrypted) storedBytes(size int64) int64 {
+	return e.headerBytes + size + (size/ageChunkBytes+1)*ageTag
+}
+
 func (e *encrypted) encrypt(data []byte) ([]byte, error) {
-	out := bytes.NewBuffer(make([]byte, 0, int(e.headerBytes)+len(data)+(len(data)/ageChunkBytes+1)*ageTag))
+	out := bytes.NewBuffer(make([]byte, 0, e.storedBytes(int64(len(data)))))
 	w, err := age.Encrypt(out, e.recipient)
 	if err != nil {
 		return nil, err
@@ -104,8 +109,8 @@ func (e *encrypted) Put(ctx context.Context, name string, data []byte) error {
 	return e.Store.Put(ctx, name, stored)
 }
 
-func (e *encrypted) Get(ctx context.Context, name string) ([]byte, error) {
-	stored, err := e.Store.Get(ctx, name)
+func (e *encrypted) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
+	stored, err := e.Store.Get(ctx, name, e.storedBytes(maxBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +122,7 @@ func (e *encrypted) Swap(ctx context.Context, name string, old, data []byte) err
 	var stored []byte
 	if old != nil {
 		var err error
-		if stored, err = e.Store.Get(ctx, name); errors.Is(err, fs.ErrNotExist) {
+		if stored, err = e.Store.Get(ctx, name, e.storedBytes(int64(len(old)))); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrTooLarge) {
 			return ErrChanged
 		} else if err != nil {
 			return err

@@ -29,15 +29,15 @@ func TestAnEncryptedStoreListsTheSizesThatItGets(t *testing.T) {
 		for _, size := range []int{0, 1, ageChunkBytes - 1, ageChunkBytes, ageChunkBytes + 1, 3 * ageChunkBytes, 1 << 20} {
 			ctx, name, data := t.Context(), fmt.Sprint("t/", size), bytes.Repeat([]byte{'x'}, size)
 			must(t, s.Put(ctx, name, data))
-			got, err := s.Get(ctx, name)
+			got, err := s.Get(ctx, name, 1<<30)
 			sizes, _ := s.List(ctx)
 			if err != nil || !bytes.Equal(got, data) || sizes[name] != int64(size) {
 				t.Fatalf("%d bytes came back as %d, and are listed as %d: %v", size, len(got), sizes[name], err)
 			}
-			stored, _ := plain.Get(ctx, name)
+			stored, _ := plain.Get(ctx, name, 1<<30)
 			for _, cut := range []int{1, ageTag, ageTag + 1, len(stored)} {
 				must(t, plain.Put(ctx, name, stored[:len(stored)-cut]))
-				_, err = s.Get(ctx, name)
+				_, err = s.Get(ctx, name, 1<<30)
 				sizes, _ = s.List(ctx)
 				if _, refused := errors.AsType[*Undecryptable](err); !refused || sizes[name] == int64(size) {
 					t.Fatalf("%d bytes, less %d, are listed as %d: %v", size, cut, sizes[name], err)

@@ -14,13 +14,17 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 const (
 	lockName, idName = ".lock", ".id"
+	maxIDBytes       = 1 << 10
 	lockRetry        = 10 * time.Millisecond
+	// maxFolderReads bounds the threads that a hung mount can keep.
+	maxFolderReads = 256
 )
 
 // folder lets only its owner read what it is given.
@@ -28,7 +32,8 @@ const (
 // Its path leads to another directory, or to none, while a volume is unmounted. So each call opens the directory once,
 // makes sure that it is the one which the earlier calls used, and works only within it.
 type folder struct {
-	path string
+	path  string
+	reads *semaphore.Weighted
 
 	mu sync.Mutex
 	// first is the directory as it was first found. A volume may return as another device, so the first write also gives
@@ -60,7 +65,7 @@ func (f *folder) recognize(root *os.Root) error {
 	if err != nil {
 		return err
 	}
-	switch id, err := root.ReadFile(idName); {
+	switch id, err := readFile(root, idName, maxIDBytes); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case f.id != nil && !bytes.Equal(id, f.id), f.id == nil && f.first != nil && !os.SameFile(info, f.first):
@@ -102,14 +107,50 @@ func (f *folder) explain(err error) error {
 	return fmt.Errorf("%s: %w", f.path, err)
 }
 
-func (f *folder) Get(_ context.Context, name string) ([]byte, error) {
+// Get leaves a read behind once its time is up, since no call to a hung mount can be interrupted.
+func (f *folder) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, transferTimeout, fmt.Errorf("%s gives no answer; see to its volume", f.path))
+	defer cancel()
+	if f.reads.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	var data []byte
+	ended := make(chan error, 1)
+	go func() {
+		defer f.reads.Release(1)
+		var err error
+		data, err = f.read(name, maxBytes)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return data, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (f *folder) read(name string, maxBytes int64) ([]byte, error) {
 	root, _, err := f.open()
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
-	data, err := root.ReadFile(name)
+	data, err := readFile(root, name, maxBytes)
 	return data, f.explain(err)
+}
+
+func readFile(root *os.Root, name string, maxBytes int64) ([]byte, error) {
+	file, err := root.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return readWithin(file, info.Size(), maxBytes)
 }
 
 func (f *folder) Put(ctx context.Context, name string, data []byte) error {
@@ -167,7 +208,9 @@ func (f *folder) swap(ctx context.Context, root *os.Root, name string, old, data
 	if own, _ := root.Stat(lockName); err != nil || !os.SameFile(locked, own) {
 		return errors.Join(f.replaced(), err)
 	}
-	switch found, err := root.ReadFile(name); {
+	switch found, err := readFile(root, name, int64(len(old))); {
+	case errors.Is(err, ErrTooLarge):
+		return ErrChanged
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case !bytes.Equal(found, old):

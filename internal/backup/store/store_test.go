@@ -31,7 +31,7 @@ func TestAFolderIsNotUsedWhileItsVolumeIsAway(t *testing.T) {
 		if mountPoint {
 			must(t, os.Mkdir(dir, 0o700))
 		}
-		_, got := s.Get(ctx, "t/a")
+		_, got := s.Get(ctx, "t/a", 1<<30)
 		_, listed := s.List(ctx)
 		for i, err := range []error{got, listed, s.Put(ctx, "t/b", nil), s.Swap(ctx, "m", nil, []byte{1}), s.Delete(ctx, "t/a")} {
 			if err == nil || errors.Is(err, fs.ErrNotExist) {
@@ -126,7 +126,7 @@ func TestAFaultOfABucketCostsOnlyTime(t *testing.T) {
 			bucket.fail(nil, fault)
 			must(t, s.Swap(ctx, "t/a", nil, []byte("first")))
 			bucket.fail(fault)
-			if data, err := s.Get(ctx, "t/a"); err != nil || string(data) != "first" {
+			if data, err := s.Get(ctx, "t/a", 1<<30); err != nil || string(data) != "first" {
 				t.Errorf("got %q: %v", data, err)
 			}
 			bucket.fail(fault)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -134,15 +135,30 @@ func (p *Poller) Readable() <-chan struct{} {
 func (p *Poller) Await(timeout time.Duration) {
 	var events [16]unix.EpollEvent
 	before, limit := p.changes.Load(), unix.NsecToTimespec(int64(timeout))
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.sockets), uintptr(unsafe.Pointer(&events)), uintptr(len(events)), uintptr(unsafe.Pointer(&limit)), 0, 0)
+	n, errno := uintptr(0), unix.ENOSYS
+	if hasPwait2() {
+		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.sockets), uintptr(unsafe.Pointer(&events)), uintptr(len(events)), uintptr(unsafe.Pointer(&limit)), 0, 0)
+	}
 	switch {
-	case errno != 0 && errno != unix.EINTR: // Linux has had that call since 5.11. This way costs a third more.
+	case errno != 0 && errno != unix.EINTR: // This way costs a third more.
 		set := unix.PollFd{Fd: int32(p.sockets), Events: unix.POLLIN}
 		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&set)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
 	case errno == 0 && int(n) < len(events) && p.mu.TryLock():
 		p.found, p.foundAt = append(p.events[:0], events[:n]...), before
 		p.mu.Unlock()
 	}
+}
+
+// hasPwait2 asks for the kernel's version, and does not try the call: a filter of system calls that is as old may kill the process for it.
+var hasPwait2 = sync.OnceValue(func() bool {
+	var name unix.Utsname
+	return unix.Uname(&name) == nil && releaseHasPwait2(unix.ByteSliceToString(name.Release[:]))
+})
+
+func releaseHasPwait2(release string) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor) // What is not understood counts as old.
+	return major > 5 || major == 5 && minor >= 11
 }
 
 // takeEvents needs the lock.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -51,22 +52,28 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 const nodesForFive = api.MaxReplicas + 2
 
 // tendOwnReplicas gives the catalog five replicas where there is room, unless an operator has chosen. With three, two
-// reboots together make it wait for every node of the cluster. Nodes that are only away still count, so an outage changes nothing.
+// reboots together make it wait for every node of the cluster. Nodes that are only away still count, so an outage changes nothing,
+// unless five would then crowd one zone, or leave a draining node's replica nowhere to go.
 func (l *leader) tendOwnReplicas(e *edit) {
 	s := l.ahead.Shard(api.CatalogShard)
 	if s == nil || s.Replicas != 0 && !s.ReplicasByDefault || version.Lacks(e.format, version.FiveCatalogReplicas) {
 		return
 	}
-	room := zones{}
+	room, active := zones{}, zones{}
 	for _, n := range l.ahead.Nodes() {
-		if !n.IndexNode && !n.GivenUp && (n.State == api.Node_ACTIVE || n.State == api.Node_AWAY) {
-			room[n.Zone]++
+		if n.IndexNode || n.GivenUp || n.State != api.Node_ACTIVE && n.State != api.Node_AWAY {
+			continue
+		}
+		if room[n.Zone]++; n.State == api.Node_ACTIVE {
+			active[n.Zone]++
 		}
 	}
-	switch fits := room.nodes() >= api.MaxReplicas && !room.crowd(api.MaxReplicas); {
-	case s.ReplicasByDefault && !fits:
+	fits := func(z zones) bool { return z.nodes() >= api.MaxReplicas && !z.crowd(api.MaxReplicas) }
+	mustLeave := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return l.ahead.Node(m.Node).GetState() == api.Node_DRAINING })
+	switch {
+	case s.ReplicasByDefault && (!fits(room) || active.crowd(api.MaxReplicas) && active.nodes() >= api.MaxReplicas || mustLeave && !fits(active)):
 		e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = 0, false
-	case !s.ReplicasByDefault && fits && room.nodes() >= cmp.Or(l.machine.options.NodesForFive, nodesForFive):
+	case !s.ReplicasByDefault && fits(active) && fits(room) && room.nodes() >= cmp.Or(l.machine.options.NodesForFive, nodesForFive):
 		e.shard(s.Id).Replicas, e.shard(s.Id).ReplicasByDefault = api.MaxReplicas, true
 	}
 }

@@ -84,3 +84,25 @@ func TestTheCatalogHasFiveReplicasWhereThereIsRoom(t *testing.T) {
 	w.join("n7")
 	has(w, 3)
 }
+
+func TestTheCatalogGoesBackToThreeReplicasWhereFiveWouldHoldUpADrainOrCrowdAZone(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		dead  []int
+		drain string
+	}{{[]int{1, 4}, "n1"}, {[]int{0, 3, 6}, "n1"}, {[]int{1, 2}, ""}} {
+		w := newWorld(t, 7)
+		w.setZones("abcabca")
+		members := func() int { return len(w.view().Shard(api.CatalogShard).Members) }
+		w.until("five replicas", func() bool { return members() == 5 })
+		for _, i := range c.dead {
+			w.nodes[i].stop()
+		}
+		if w.run(awayAfter + time.Minute); c.drain != "" {
+			w.do(w.drain(c.drain))
+		}
+		if w.run(time.Minute); members() != 3 || c.drain != "" && !w.view().Drained(1) {
+			t.Errorf("with the nodes at %v dead, the catalog is %v", c.dead, w.view().Shard(api.CatalogShard))
+		}
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/ledgerline/ledgerline/internal/storage/reread"
 )
 
 // The identity and the view are each kept twice. No other node can say which store a directory
@@ -20,11 +22,12 @@ func (f *Dir) replaceTwice(name string, data []byte) error {
 }
 
 // readEither offers a file's copy to accept, then the file, and if need be the copy again. It then makes the two the same.
+// A bad sector in one is like any other damage to it: nothing was done by a version that only one of them has.
 func (f *Dir) readEither(name string, accept func([]byte) bool) error {
 	original, originalErr := os.ReadFile(f.path(name))
 	second, secondErr := os.ReadFile(f.path(name + copySuffix))
 	for _, err := range []error{originalErr, secondErr} {
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err != nil && !errors.Is(err, os.ErrNotExist) && !reread.IsIOError(err) {
 			return err // A file that cannot be read may be sound, and the later of the two.
 		}
 	}
@@ -41,6 +44,11 @@ func (f *Dir) readEither(name string, accept func([]byte) bool) error {
 	case secondSound && accept(second):
 		f.Damage = append(f.Damage, fmt.Errorf("%s is damaged or missing, and is restored from its copy", f.path(name)))
 		return f.replace(name, second)
+	}
+	for _, err := range []error{originalErr, secondErr} {
+		if reread.IsIOError(err) {
+			return err // The storage may be away, and come back with both.
+		}
 	}
 	return fmt.Errorf("both %s and its copy are corrupt or missing; %s", name, remedy)
 }

@@ -30,6 +30,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/internal/storage/reread"
 )
 
 // Name is that of the file.
@@ -125,7 +127,7 @@ func open(dir string, need Need, identify func(string) (identity, error)) (*File
 	data, err := os.ReadFile(f.path)
 	if missing := errors.Is(err, fs.ErrNotExist); missing && need == Unneeded {
 		return f, nil
-	} else if err != nil && !missing {
+	} else if err != nil && !missing && !reread.IsIOError(err) {
 		return nil, err
 	}
 	stored, ok := decode(data)
@@ -133,7 +135,9 @@ func open(dir string, need Need, identify func(string) (identity, error)) (*File
 		stored, ok = f.readSpare()
 		identify = func(string) (identity, error) { return stored.Identity, nil } // The spare has shown that it is no copy.
 	}
-	if !ok {
+	if !ok && reread.IsIOError(err) { // Without the spare, a bad sector cannot be told from storage that is away.
+		return nil, err
+	} else if !ok {
 		f.origin = Copied
 		return f, fmt.Errorf("%s: %w", f.path, ErrLost)
 	}

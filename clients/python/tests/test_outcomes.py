@@ -42,7 +42,9 @@ class Server(http.server.ThreadingHTTPServer):
 
 
 class BlockingTest(unittest.TestCase):
-    def node(self, script: Script, seconds_per_byte: float = 0) -> str:
+    def node(self, script: Script, seconds_per_byte: float = 0, cluster: str = "first") -> str:
+        self.paths = paths = list[str]()
+
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
             disable_nagle_algorithm = True
@@ -53,13 +55,14 @@ class BlockingTest(unittest.TestCase):
 
             def do_POST(self) -> None:
                 body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
+                paths.append(self.path)
                 reply = {} if self.path == "/healthz" else script(body)
                 if reply is None:
                     return
                 text = json.dumps(reply).encode()
                 self.send_response_only(404 if "error" in reply else 200)
                 self.send_header("Ledgerline-Time", str(time.time_ns() // 10**6))
-                self.send_header("Ledgerline-Cluster", "first")
+                self.send_header("Ledgerline-Cluster", cluster)
                 self.send_header("Content-Length", str(len(text)))
                 self.end_headers()
                 step = 1 if seconds_per_byte else len(text)
@@ -67,7 +70,7 @@ class BlockingTest(unittest.TestCase):
                     time.sleep(seconds_per_byte)
                     self.wfile.write(text[at : at + step])
 
-            do_GET = do_POST
+            do_GET = do_PUT = do_DELETE = do_POST
 
         server = Server(("127.0.0.1", 0), Handler)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -137,6 +140,48 @@ class BlockingTest(unittest.TestCase):
     def test_a_table_that_is_unconfirmed_is_not_taken_for_resharded(self) -> None:
         node = self.node(lambda _: {"unconfirmed": True})
         self.assertRaises(TimeoutError, self.call, node, lambda db: db.table("t").wait_until_resharded(0))
+
+    def test_the_wait_for_a_resharding_moves_on_from_a_node_that_is_cut_off(self) -> None:
+        nodes = [self.node(lambda _: {"unconfirmed": True}), self.node(lambda _: {"shards": 4})]
+        with mock.patch("ledgerline._transport._random.randrange", return_value=0):
+            self.call(nodes, lambda db: db.table("t").wait_until_resharded(20))
+
+    def test_a_load_goes_on_for_as_long_as_a_rate_lets_some_through(self) -> None:
+        busy = {"error": {"code": "overloaded", "message": "over its rate", "retry_after_ms": 400}}
+        node = self.node(lambda body: {"results": [WRITTEN] + [busy] * (len(body["writes"]) - 1)})
+        began = time.monotonic()
+        self.assertEqual(self.call(node, lambda db: db.table("t").load([KEY] * 10), timeout=3), 10)
+        self.assertGreater(time.monotonic() - began, 9 * 0.4)
+
+    def test_duplicates_are_listed_by_a_node_that_takes_no_samples(self) -> None:
+        shared = [{"match": KEY, "keys": [KEY]}]
+
+        def old(body: Any) -> Any:
+            if "skip_sample" in body:
+                return {"error": {"code": "invalid", "message": 'unknown field "skip_sample"'}}
+            state = "ready" if "x.duplicates" in self.paths[-1] else "failed"
+            return {"version": 1, "state": state, "types": [{"field": "id"}], "duplicates": shared}
+
+        self.assertEqual(self.call(self.node(old), lambda db: db.table("t").index("x").duplicates()), shared)
+
+    def test_a_sample_has_the_time_to_learn_the_size_of_its_table(self) -> None:
+        self.call(self.node(lambda _: {}), lambda db: db.table("t").index("x").sample(["id"]), timeout=5)
+        self.assertGreater(int(self.paths[-1].split("timeout_ms=")[1]), 10_000)
+
+    def test_the_timeout_may_be_infinite(self) -> None:
+        self.call(self.node(lambda _: WRITTEN), lambda db: db.table("t").put(KEY), timeout=float("inf"))
+
+    def test_a_watch_ends_once_every_node_is_of_another_cluster(self) -> None:
+        def first_page(db: Any) -> Any:
+            db._transport.cluster = "first"
+            watch = db.table("t").watch()
+            return next(watch) if isinstance(db, ledgerline.Client) else anext(watch)
+
+        page = {"changes": [], "cursor": "next", "more": False, "lag_ms": 0, "in_snapshot": False}
+        replies = iter([UNAVAILABLE] * 3 + [page])
+        stranger = self.node(lambda _: UNAVAILABLE, cluster="second")
+        self.assertEqual(self.call([stranger, self.node(lambda _: next(replies))], first_page).cursor, "next")
+        self.assertRaises(ledgerline.CursorExpired, self.call, stranger, first_page)
 
     def test_batches_move_on_from_a_node_that_is_cut_off(self) -> None:
         nodes = [self.node(lambda _: {"results": [UNAVAILABLE]})]

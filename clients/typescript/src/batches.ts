@@ -1,5 +1,6 @@
 /** Gets and writes of any number of records, a request at a time. */
 
+import type { Backoff } from "./backoff.js";
 import { guarded, maxDraws, pathOf } from "./calls.js";
 import {
   fromRefusal,
@@ -14,7 +15,7 @@ import {
 } from "./errors.js";
 import { encode, Encoded } from "./json.js";
 import type { Scope } from "./source.js";
-import type { Backoff, Body } from "./transport.js";
+import type { Body } from "./transport.js";
 import type { Input, Row, Write, Written } from "./types.js";
 
 /** One request has at most so many gets or writes, and about so many bytes of them. */
@@ -41,8 +42,7 @@ export interface Pending {
 export function pendingOf(write: Write): Pending {
   const [first, ...others] = Object.entries(write);
   if (!first || others.length > 0) throw new TypeError("a write has one of put, update and delete");
-  const { request_id, retry, ...body } = guarded(first[1]);
-  const id = request_id as string | undefined;
+  const { request_id: id, retry, ...body } = guarded(first[1]);
   return { op: first[0], body, size: encode(body).length, id, hasOwnId: Boolean(id), retry: Boolean(retry), draws: 1 };
 }
 
@@ -98,15 +98,17 @@ export async function settle(scope: Scope, batch: Pending[]): Promise<(Written |
     const again = sent.filter((p, i) => take(scope, p, answers[i] ?? new OutcomeUnknown("no result"), body.retry));
     left = [...held, ...again];
     const cut = answers.filter((answer) => !(answer instanceof LedgerlineError) && answer.cut).length;
-    if (again.length < sent.length && (cut > 0 || most < maxItems)) {
-      // A reply holds only so many large records, and the rest are no worse off.
+    const progressed = again.length < sent.length;
+    if (progressed && (cut > 0 || most < maxItems)) {
       // The node reads all that it is asked for, so the next request has not many more than have fitted.
-      [most, clock] = [Math.min(2 * (sent.length - cut), maxItems), calls.clock()];
+      most = Math.min(2 * (sent.length - cut), maxItems);
     } else if (again.length > 0) {
       await clock.pause(
         Math.max(...again.map((p) => (p.result instanceof LedgerlineError ? p.result.retry_after_ms : 0))),
       );
     }
+    // A reply holds only so many large records, and a key's rate lets only so many through. The rest are no worse off.
+    if (progressed) clock = calls.clock();
   }
   const unsent = new Unavailable("no time to try");
   return batch.map((p) => p.result ?? (p.retry ? inDoubt(unsent, p.id) : unsent));

@@ -1,9 +1,10 @@
 /** What is done for every call: its options, its timeout and its request id. */
 
 import { v7 } from "uuid";
+import { Backoff } from "./backoff.js";
 import { Invalid, Unavailable } from "./errors.js";
-import { encode, Encoded } from "./json.js";
-import { Backoff, type Body, type Transport } from "./transport.js";
+import { encode, Encoded, whole } from "./json.js";
+import type { Body, Transport } from "./transport.js";
 import type { Guards, Identity } from "./types.js";
 
 export const pollMs = 200;
@@ -22,15 +23,18 @@ export function newRequestId(): string {
 
 /**
  * Leaves out the options that are off, since a node of the last release refuses one that it does not know.
- * It encodes the objects at once, so that a caller who changes one cannot make two tries differ.
+ * It encodes the objects at once. Every call passes its arguments through here before its first await, and uses only the
+ * result, since its caller may go on to change them for the next call.
  */
-export function given(options: object): Body {
-  const on = Object.entries(options).filter(([, value]) => value !== undefined && value !== false);
+export function given(options: object, more?: object): Body {
+  const on = Object.entries({ ...whole(options), ...more }).filter(
+    ([, value]) => value !== undefined && value !== false,
+  );
   return Object.fromEntries(on.map(([name, v]) => [name, typeof v === "object" ? new Encoded(encode(v)) : v]));
 }
 
 /** Is given for the body of a write. */
-export function guarded(write: Guards & Identity): Body {
+export function guarded(write: Guards & Identity, more?: object): Body & Identity {
   if (write.retry && !write.request_id) throw new TypeError("retry needs the request_id of the earlier try");
   if ("if_version" in write && !["bigint", "number"].includes(typeof write.if_version)) {
     throw new Invalid(
@@ -38,7 +42,7 @@ export function guarded(write: Guards & Identity): Body {
         "with full. To write whatever the version, leave if_version out",
     );
   }
-  return given(write);
+  return given(write, more);
 }
 
 export function pathOf(name: string): string {
@@ -102,7 +106,7 @@ export class Calls {
 
   /** Asks once. Under an id from far ahead, a lost reply would leave the request in doubt. */
   learnTime(): Promise<void> {
-    this.#learning ??= this.transport.clusterTimeMs(this.timeoutMs * shareForTheTime).then((told) => {
+    this.#learning ??= this.transport.clusterTimeMs(this.clock().timeoutMs * shareForTheTime).then((told) => {
       // A cluster whose clocks are fast is not followed unasked.
       if (told && Date.now() - told > clockToleranceMs) this.#clockErrorMs = Date.now() - told;
     });

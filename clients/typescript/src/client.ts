@@ -3,7 +3,7 @@
 import { Calls, given, guarded } from "./calls.js";
 import { fromRefusal, inDoubt, type Refusal, Unavailable } from "./errors.js";
 import { Connections } from "./http.js";
-import type { Fields } from "./json.js";
+import { type Fields, whole } from "./json.js";
 import { Memory } from "./memory.js";
 import { Table } from "./table.js";
 import { Transport } from "./transport.js";
@@ -33,13 +33,13 @@ abstract class Caller {
 
   /** Makes all of up to 100 writes and checks at one instant, or none. A check's result is undefined. An error's item names its part. */
   async transact(parts: Iterable<Part>, identity: Identity = {}): Promise<(Written | undefined)[]> {
-    const writes = Array.from(parts, ({ table, ...ops }) => ({
-      table,
-      ...Object.fromEntries(Object.entries<Guards>(ops).map(([op, write]) => [op, guarded(write)])),
-    }));
+    const writes = Array.from(parts, (part) => {
+      const { table, ...ops } = whole(part);
+      return { table, ...Object.fromEntries(Object.entries<Guards>(ops).map(([op, write]) => [op, guarded(write)])) };
+    });
     const body = { ...guarded(identity), writes };
-    if (writes[0] && !identity.retry) await this.ownWrites?.checkCluster(this.calls, writes[0].table);
-    return this.calls.underId(identity.request_id, async (request_id) => {
+    if (writes[0] && !body.retry) await this.ownWrites?.checkCluster(this.calls, writes[0].table);
+    return this.calls.underId(body.request_id, async (request_id) => {
       type Reply = { results: (Written | null)[]; tokens: Record<string, string>; cut?: boolean };
       const sent = { ...body, request_id };
       const reply = await this.calls.transport.call<Reply>("POST", "transact", sent, this.calls.clock(), true);
@@ -54,7 +54,9 @@ abstract class Caller {
   /** Reads up to 100 records at one instant. One that is absent is undefined. */
   async transactGet(gets: Iterable<{ table: string; key: Input }>): Promise<(Row | undefined)[]> {
     type Reply = { results: (Row & { error?: Refusal })[] };
-    const { results } = await this.calls.read<Reply>("POST", "transact_get", { gets: [...gets] });
+    const { results } = await this.calls.read<Reply>("POST", "transact_get", {
+      gets: Array.from(gets, (get) => given(get)),
+    });
     return results.map((result) => {
       if (result.error && result.error.code !== "not_found") throw fromRefusal(result.error);
       return result.error ? undefined : result;

@@ -7,9 +7,6 @@ import { TLSSocket } from "node:tls";
 import { OutcomeUnknown, Unavailable } from "./errors.js";
 import type { Trust } from "./trust.js";
 
-/** Further calls to one node wait for a connection, within their timeouts. */
-const maxSockets = 128;
-
 export interface Exchange {
   url: URL;
   method: string;
@@ -30,7 +27,7 @@ export class Connections {
   readonly #agent: http.Agent;
 
   constructor(private readonly trust: Trust | undefined) {
-    const options = { keepAlive: true, maxSockets };
+    const options = { keepAlive: true }; // Turns bounds the connections, since a request in the agent's queue keeps its node.
     // A resumed session would not show the node's certificate.
     this.#agent = trust
       ? new https.Agent({ ...trust.options, ...options, maxCachedSessions: 0 })

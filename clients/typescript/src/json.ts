@@ -1,6 +1,7 @@
 /** JSON that keeps every digit, and bytes and sets. */
 
 import { randomUUID } from "node:crypto";
+import { isDate, isSet, isUint8Array } from "node:util/types";
 import { Decimal as AnyDecimal } from "decimal.js";
 
 /** A number of any length. Its sums and products are never rounded. */
@@ -20,17 +21,20 @@ export class Encoded {
   constructor(readonly text: string) {}
 }
 
-/** Throws a TypeError for what has no JSON, where JSON.stringify would drop it or write null. */
+/**
+ * Throws a TypeError for what has no JSON, where JSON.stringify would drop it or write null.
+ * A value may come from another realm, such as a test runner's sandbox, where instanceof does not know it.
+ */
 export function encode(value: unknown): string {
   if (value === null || typeof value === "string" || typeof value === "boolean") return JSON.stringify(value);
   if (typeof value === "bigint" || Number.isFinite(value)) return String(value);
   if (Array.isArray(value)) return `[${Array.from(value, encode).join(",")}]`;
   if (value instanceof Encoded) return value.text;
-  if (value instanceof Uint8Array) return `{"$bytes":"${Buffer.from(value).toString("base64")}"}`;
+  if (isUint8Array(value)) return `{"$bytes":"${Buffer.from(value).toString("base64")}"}`;
   // The members are sorted, so that a retry from another process is the same request.
-  if (value instanceof Set) return `{"$set":[${Array.from(value, encode).sort().join(",")}]}`;
+  if (isSet(value) || value instanceof Set) return `{"$set":[${Array.from(value, encode).sort().join(",")}]}`;
   // A time has the fixed width that the other clients write, so that times sort as text.
-  if (value instanceof Date) return `"${value.toISOString().replace("Z", "000000Z")}"`;
+  if (isDate(value)) return `"${value.toISOString().replace("Z", "000000Z")}"`;
   if (Decimal.isDecimal(value) && value.isFinite()) return value.toString();
   // As JSON.stringify does, since the fields of such an object may be private.
   const { toJSON } = Object(value) as { toJSON?: unknown };
@@ -38,8 +42,33 @@ export function encode(value: unknown): string {
   if (Object.prototype.toString.call(value) !== "[object Object]") {
     throw new TypeError(`a record cannot hold ${typeof value === "object" ? value.constructor.name : String(value)}`);
   }
-  const fields = Object.entries(value as object).map(([name, inner]) => `${JSON.stringify(name)}:${encode(inner)}`);
-  return `{${fields.join(",")}}`;
+  const fields = Object.entries(whole(value as object));
+  if (fields.length === 0 && prototypesOf(value as object).length > 0)
+    throw hides(value as object, "all that it holds");
+  return `{${fields.map(([name, inner]) => `${JSON.stringify(name)}:${encode(inner)}`).join(",")}}`;
+}
+
+/** Returns an object, or throws a TypeError if a copy of its own fields would lack a getter's value or an inherited field. */
+export function whole<T extends object>(object: T): T {
+  for (const prototype of prototypesOf(object)) {
+    for (const [name, { get, enumerable, value }] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {
+      const isField = get !== undefined || (enumerable && typeof value !== "function");
+      if (isField && !Object.hasOwn(object, name)) throw hides(object, JSON.stringify(name));
+    }
+  }
+  return object;
+}
+
+/** Leaves out the Object.prototype of any realm, so a plain object has none. */
+function prototypesOf(object: object): object[] {
+  const prototype: object | null = Object.getPrototypeOf(object);
+  const isRoot = prototype === null || prototype === Object.prototype || Object.hasOwn(prototype, "isPrototypeOf");
+  return isRoot ? [] : [prototype, ...prototypesOf(prototype)];
+}
+
+function hides(object: object, what: string): TypeError {
+  const kind = object.constructor?.name ?? "object";
+  return new TypeError(`this ${kind} would lose ${what}, which is no field of its own: pass a plain object instead`);
 }
 
 // Before Node.js 22, JSON.parse does not show a number's digits. So a number that it might round is first made a text with this mark.
@@ -76,9 +105,7 @@ function inDocument(value: unknown): unknown {
 }
 
 function isMember(value: unknown): boolean {
-  return (
-    ["string", "number", "bigint"].includes(typeof value) || value instanceof Uint8Array || Decimal.isDecimal(value)
-  );
+  return ["string", "number", "bigint"].includes(typeof value) || isUint8Array(value) || Decimal.isDecimal(value);
 }
 
 function replaceFields(map: object, replace: (value: unknown, name: string) => unknown): Record<string, unknown> {
@@ -94,6 +121,6 @@ function exact(value: unknown): unknown {
 export function numberOf(digits: string): Numeric {
   const near = Number(digits);
   if (/^-?\d+$/.test(digits)) return Number.isSafeInteger(near) ? near : BigInt(digits);
-  const whole = new Decimal(digits);
-  return whole.eq(near) && Math.abs(near) <= Number.MAX_SAFE_INTEGER ? near : whole;
+  const precise = new Decimal(digits);
+  return precise.eq(near) ? near : precise;
 }

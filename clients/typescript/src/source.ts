@@ -1,10 +1,11 @@
 /** The calls that tables and indexes share, and those of indexes. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Calls, pathOf, pollMs } from "./calls.js";
-import { IndexNotReady, NotCurrent } from "./errors.js";
+import { type Calls, given, pathOf, pollMs } from "./calls.js";
+import { IndexNotReady, Invalid, NotCurrent } from "./errors.js";
 import { Decimal, encode, type Fields, numberOf } from "./json.js";
 import type { Memory } from "./memory.js";
+import type { Body } from "./transport.js";
 import type { IndexDefinition, Input, Page, Query, Row, Scan, SharedValue, Status, Totals } from "./types.js";
 
 /** How a table is reached, and by which session. */
@@ -12,6 +13,17 @@ export interface Scope {
   calls: Calls;
   memory: Memory | undefined;
   table: string;
+}
+
+/** A query or a scan as it was when its call began. */
+interface Asked {
+  body: Body;
+  /** A scan has none. */
+  tokens?: string[];
+}
+
+function queryOf(match: Input, options: Query, more?: Query): Asked {
+  return { body: given(options, { ...more, match }), tokens: [options.tokens ?? []].flat() };
 }
 
 /** R is what the caller knows the rows to hold. Nothing checks it. */
@@ -30,8 +42,10 @@ export abstract class Source<R> {
     return this.scope.calls.alter("DELETE", this.path);
   }
 
-  status(): Promise<Status> {
-    return this.scope.calls.read("GET", this.path);
+  async status(): Promise<Status> {
+    const status = await this.scope.calls.read<Status>("GET", this.path);
+    if (status.unconfirmed) this.scope.calls.transport.turnFrom(); // This node may be cut off, and never hear more.
+    return status;
   }
 
   /** Starts to change its number of shards, and resolves at once. It serves meanwhile. */
@@ -55,56 +69,61 @@ export abstract class Source<R> {
 
   /** Returns one page. If a row has moved across the cursor it is CursorExpired, or NotCurrent if there are tokens. */
   async query(match: Input, options: Query = {}): Promise<Page<R>> {
-    const { calls, memory, table } = this.scope;
-    const own = await memory?.tokenFor(table);
-    const tokens = [options.tokens ?? [], own ?? []].flat().filter((token) => token !== "");
-    const after = options.cursor ? undefined : options.after;
-    return calls.read("POST", `${this.path}/query`, { ...options, match, after, tokens });
+    return this.page(queryOf(match, options));
   }
 
   /** Returns one page of all the rows, or of one of so many segments, which can be read side by side. */
   async scanPage(options: Scan = {}): Promise<Page<R>> {
-    const after = options.cursor ? undefined : options.after;
-    return this.scope.calls.read("POST", `${this.path}/scan`, { ...options, after });
+    return this.page({ body: given(options) });
   }
 
   /** Yields the rows of every page of a query. */
-  async *rows(match: Input, options: Query = {}): AsyncGenerator<Row<R>> {
-    for await (const page of this.#pages(match, options)) yield* page.rows;
+  rows(match: Input, options: Query = {}): AsyncGenerator<Row<R>> {
+    return this.#rows(queryOf(match, options));
   }
 
   /** Yields the rows of every page of a scan. */
-  async *scan(options: Scan = {}): AsyncGenerator<Row<R>> {
-    for await (const page of this.#pages(null, options)) yield* page.rows;
+  scan(options: Scan = {}): AsyncGenerator<Row<R>> {
+    return this.#rows({ body: given(options) });
   }
 
   /** Counts the rows of a query, or without any argument those of a scan. Give null to count a scan with options. */
-  async count(...[match = null, options]: [] | [Input, Query?] | [null, Scan]): Promise<number> {
-    return (await this.#addUp(match, options ?? {})).count;
+  async count(...[match = null, options = {}]: [] | [Input, Query?] | [null, Scan]): Promise<number> {
+    return (await this.#addUp(match === null ? { body: given(options) } : queryOf(match, options))).count;
   }
 
   /** Counts the rows of a query, and adds up some fields exactly. It reads no row if the index keeps those totals. */
-  totals(match: Input, sum: readonly string[] = [], options: Query = {}): Promise<Totals> {
-    return this.#addUp(match, { ...options, sum });
+  async totals(match: Input, sum: readonly string[] = [], options: Query = {}): Promise<Totals> {
+    return this.#addUp(queryOf(match, options, { sum }));
   }
 
-  async *#pages(match: Input | null, options: Query & Scan): AsyncGenerator<Page<R>> {
-    let { cursor } = options;
+  protected async page({ body, tokens }: Asked, cursor = body.cursor): Promise<Page<R>> {
+    const { calls, memory, table } = this.scope;
+    const placed = { ...body, cursor, after: cursor ? undefined : body.after };
+    if (!tokens) return calls.read("POST", `${this.path}/scan`, placed);
+    const own = (await memory?.tokenFor(table)) ?? "";
+    return calls.read("POST", `${this.path}/query`, { ...placed, tokens: [...tokens, own].filter((t) => t !== "") });
+  }
+
+  async *#pages(asked: Asked): AsyncGenerator<Page<R>> {
+    let cursor: string | undefined;
     do {
-      const page = await (match === null
-        ? this.scanPage({ ...options, cursor })
-        : this.query(match, { ...options, cursor }));
+      const page: Page<R> = await this.page(asked, cursor);
       cursor = page.cursor;
       yield page;
     } while (cursor);
   }
 
-  async #addUp(match: Input | null, options: Query & Scan): Promise<Totals> {
+  async *#rows(asked: Asked): AsyncGenerator<Row<R>> {
+    for await (const page of this.#pages(asked)) yield* page.rows;
+  }
+
+  async #addUp({ body, tokens }: Asked): Promise<Totals> {
     let count = 0;
     let lag_ms: number | null = 0;
     const sums = new Map<string, Decimal>();
     // Pages of a given size would not add up, since rows move between them.
-    for await (const page of this.#pages(match, { ...options, limit: undefined, count: true })) {
+    for await (const page of this.#pages({ body: { ...body, limit: undefined, count: true }, tokens })) {
       count += page.count ?? 0;
       lag_ms = lag_ms === null || page.lag_ms === null ? null : Math.max(lag_ms, page.lag_ms ?? 0);
       for (const [name, part] of Object.entries(page.sum ?? {}))
@@ -141,13 +160,14 @@ export class Index<R = Fields> extends Source<R> {
 
   /** Returns the whole record that has a value of a unique index, if any has. */
   async lookup(match: Input): Promise<Row<R> | undefined> {
-    let page = await this.query(match, { limit: 1, full: true });
+    const asked = queryOf(match, { limit: 1, full: true });
+    let page = await this.page(asked);
     while (page.rows.length === 0 && page.cursor) {
       // Its record could move past the pages unseen.
       if (await this.scope.memory?.tokenFor(this.scope.table)) {
         throw new NotCurrent("the index has too many stale entries for a lookup to reflect the session's writes");
       }
-      page = await this.query(match, { limit: 1, full: true, cursor: page.cursor });
+      page = await this.page(asked, page.cursor);
       // A record may have moved into the pages that were passed.
       if (page.rows.length === 0 && !page.cursor) {
         throw new NotCurrent("the index has too many stale entries for a lookup to be sure; try again");
@@ -167,7 +187,12 @@ export class Index<R = Fields> extends Source<R> {
     const twin = new Index({ ...this.scope, memory: undefined }, `${this.name}.duplicates`);
     const kept = ["partition", "each", "where", "types", "case_insensitive", "plain_names", "shards"];
     const definition = Object.fromEntries(kept.map((name) => [name, status[name] ?? undefined]));
-    await this.scope.calls.alter("PUT", twin.path, { ...definition, skip_sample: status.types !== undefined });
+    // Records that its types leave out would refuse the twin too.
+    const skip_sample = status.types !== undefined;
+    await this.scope.calls.alter("PUT", twin.path, { ...definition, skip_sample }).catch((error: unknown) => {
+      if (!skip_sample || !(error instanceof Invalid)) throw error;
+      return this.scope.calls.alter("PUT", twin.path, definition); // Nodes that do not know the option take no sample.
+    });
     try {
       await twin.waitUntilReady();
       return await twin.#scanDuplicates();

@@ -1,11 +1,13 @@
 /** The calls of a table. */
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { isSet } from "node:util/types";
 import { getAll, inBatches, type Pending, pendingOf, settle } from "./batches.js";
-import { guarded, pollMs } from "./calls.js";
+import { given, guarded, pollMs } from "./calls.js";
 import { isOneOf, LedgerlineError, Overloaded, Unavailable } from "./errors.js";
 import type { Fields } from "./json.js";
 import { Index, type Scope, Source } from "./source.js";
+import type { Body } from "./transport.js";
 import type {
   ChangePage,
   Changes,
@@ -20,6 +22,10 @@ import type {
 } from "./types.js";
 
 const watchMs = 2000;
+
+function putOf(record: Input): Pending {
+  return pendingOf({ put: { record } });
+}
 
 export class Table<R = Fields> extends Source<R> {
   constructor(scope: Scope) {
@@ -56,22 +62,22 @@ export class Table<R = Fields> extends Source<R> {
   }
 
   put(record: Input, options: Guards & Identity = {}): Promise<Written> {
-    return this.#write("put", { ...options, record });
+    return this.#write("put", options, { record });
   }
 
   update(key: Input, changes: Changes & Guards & Identity): Promise<Written> {
-    return this.#write("update", { ...changes, key });
+    return this.#write("update", changes, { key });
   }
 
   delete(key: Input, options: Guards & Identity = {}): Promise<Written> {
-    return this.#write("delete", { ...options, key });
+    return this.#write("delete", options, { key });
   }
 
-  async #write(op: string, write: Guards & Identity & ({ key: Input } | { record: Input })): Promise<Written> {
+  async #write(op: string, options: Guards & Identity, target: { key: Input } | { record: Input }): Promise<Written> {
     const { calls, memory, table } = this.scope;
-    const body = guarded(write);
-    if (!write.retry) await memory?.checkCluster(calls, table);
-    return calls.underId(write.request_id, async (request_id) => {
+    const body = guarded(options, target);
+    if (!body.retry) await memory?.checkCluster(calls, table);
+    return calls.underId(body.request_id, async (request_id) => {
       const sent = { ...body, request_id };
       const written = await calls.transport.call<Written>("POST", `${this.path}/${op}`, sent, calls.clock(), true);
       memory?.note(written.token, request_id);
@@ -93,13 +99,18 @@ export class Table<R = Fields> extends Source<R> {
     return results;
   }
 
-  /** Puts any number of records, in no order, and returns how many. It stops at the end of the batch that has the first error. */
+  /**
+   * Puts any number of records, in no order, and returns how many. It stops at the end of the batch that has the first error.
+   * An array or a set is read at once, and any other iterable as its records are sent.
+   */
   async load(records: Iterable<Input> | AsyncIterable<Input>): Promise<number> {
-    async function* puts(): AsyncGenerator<Pending> {
-      for await (const record of records) yield pendingOf({ put: { record } });
+    async function* asTheyCome(): AsyncGenerator<Pending> {
+      for await (const record of records) yield putOf(record);
     }
+    const puts =
+      Array.isArray(records) || isSet(records) ? Array.from(records as Iterable<Input>, putOf) : asTheyCome();
     let total = 0;
-    for await (const batch of inBatches(puts())) {
+    for await (const batch of inBatches(puts)) {
       const error = (await settle(this.scope, batch)).find((result) => result instanceof LedgerlineError);
       if (error) {
         error.message += ` (the first ${total} records were written, and some of the next ${batch.length} may be)`;
@@ -112,16 +123,19 @@ export class Table<R = Fields> extends Source<R> {
 
   /** Returns one page of the change feed. If there is nothing new it waits for wait_ms, and less than the client's timeout. */
   async changes(options: Feed & { wait_ms?: number } = {}): Promise<ChangePage<R>> {
-    return this.scope.calls.read("POST", `${this.path}/changes`, { start: "oldest", ...options });
+    return this.scope.calls.read("POST", `${this.path}/changes`, { start: "oldest", ...given(options) });
   }
 
   /**
    * Yields pages as changes commit, until the loop is left or the client is closed, and waits through outages.
    * The first comes at once. An empty one comes every few seconds, since a cursor that is not renewed expires.
    */
-  async *watch(options: Feed = {}): AsyncGenerator<ChangePage<R>> {
+  watch(options: Feed = {}): AsyncGenerator<ChangePage<R>> {
+    return this.#watch({ start: "oldest", ...given(options), wait_ms: 0 });
+  }
+
+  async *#watch(asked: Body): AsyncGenerator<ChangePage<R>> {
     const { calls } = this.scope;
-    let asked = { start: "oldest", ...options, wait_ms: 0 };
     while (!calls.transport.closed) {
       let page: ChangePage<R>;
       try {

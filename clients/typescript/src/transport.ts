@@ -1,9 +1,9 @@
 /** Takes a request to whichever node can answer it, and retries until a deadline. */
 
-import { randomInt } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
+import type { Backoff } from "./backoff.js";
 import {
   ConditionFailed,
+  CursorExpired,
   Duplicate,
   Forbidden,
   fromRefusal,
@@ -20,9 +20,8 @@ import {
 } from "./errors.js";
 import type { Connections, Response } from "./http.js";
 import { decode, encode } from "./json.js";
+import { Turns } from "./turns.js";
 
-/** All tries of a write fall well within the ten minutes for which a shard can always answer them. */
-const maxMs = 180_000;
 /** A frozen node may use up only this share of a call's time. */
 const shareOfOneTry = 1 / 3;
 /** A node gives up sooner than we do, so that its reason arrives in time. */
@@ -30,6 +29,8 @@ const shareOfTheNode = 0.8;
 const maxTimeTries = 3;
 /** A node refuses a call that it lacks as not_found, and only these words tell that from a missing record. */
 const unknownPath = "no such path";
+const replaced =
+  "another cluster has taken the place of this feed's; make a new client, and begin again with a snapshot";
 
 export type Body = Record<string, unknown>;
 
@@ -38,35 +39,10 @@ interface Reply {
   results?: (Reply | null)[];
 }
 
-/** The time that a call has left, and its pauses between tries. */
-export class Backoff {
-  readonly timeoutMs: number;
-  #deadline: number;
-  #pauseMs = 5;
-
-  constructor(timeoutMs: number) {
-    this.timeoutMs = Math.min(timeoutMs, maxMs);
-    this.#deadline = performance.now() + this.timeoutMs;
-  }
-
-  get leftMs(): number {
-    return this.#deadline - performance.now();
-  }
-
-  pause(atLeastMs: number): Promise<void> {
-    this.#pauseMs = Math.min(2 * this.#pauseMs, 200);
-    return sleep(Math.max(0, Math.min(atLeastMs + (this.#pauseMs * (1 + Math.random())) / 2, this.leftMs)));
-  }
-
-  /** The timeout then only says how long a node may be silent. */
-  withoutEnd(): this {
-    this.#deadline = Infinity;
-    return this;
-  }
-}
-
 export class Transport {
-  #node: number;
+  readonly #turns: Turns;
+  /** The nodes whose last answer named another cluster. */
+  readonly #strangers = new Set<number>();
   #closed = false;
 
   constructor(
@@ -75,7 +51,7 @@ export class Transport {
     private readonly headers: Record<string, string>,
     public cluster: string | undefined,
   ) {
-    this.#node = randomInt(nodes.length);
+    this.#turns = new Turns(nodes.length);
   }
 
   get closed(): boolean {
@@ -84,15 +60,18 @@ export class Transport {
 
   close(): void {
     this.#closed = true;
+    this.#turns.dismiss();
     this.connections.close();
   }
 
   /** A request that writes must have request ids. Its body is marked as a retry once a try may have arrived. */
   async call<T>(method: string, path: string, body: Body, clock: Backoff, writes = false): Promise<T> {
-    let setback: LedgerlineError = new Unavailable(this.#closed ? "the client is closed" : "no time to try");
+    let setback: LedgerlineError | undefined;
     while (clock.leftMs > 0 && !this.#closed) {
-      const node = this.#node;
+      const node = await this.#turns.take(clock, !setback);
+      if (node === undefined) break;
       try {
+        if (this.#closed) break;
         const reply = await this.#try(node, method, path, body, clock);
         // A node answers a batch though it may be cut off.
         const outOfReach = reply.results?.some((r) =>
@@ -106,24 +85,29 @@ export class Transport {
         if (!isOneOf(error, OutcomeUnknown, Unavailable, NotCurrent)) throw error;
         // A row has moved behind the cursor, and no further try can bring it back.
         if (error.code === "not_current" && body.cursor && !error.retry_after_ms) throw error;
+        if (clock.isEndless && this.#strangers.size === this.nodes.length) throw new CursorExpired(replaced);
         if (error.code === "outcome_unknown" && writes) body.retry = true;
         setback = error;
+        this.turnFrom(node); // It comes first, or the next in the line would take this one's place at the same node.
+      } finally {
+        this.#turns.release(node);
       }
-      this.turnFrom(node);
       await clock.pause(setback.retry_after_ms);
     }
+    this.#turns.noteTimeout();
+    setback ??= new Unavailable(this.#closed ? "the client is closed" : "no time to try");
     if (body.retry) throw inDoubt(setback, idOf(body));
     throw setback instanceof OutcomeUnknown ? new Unavailable(setback.message, { cause: setback }) : setback;
   }
 
-  turnFrom(node = this.#node): void {
-    this.#node = (node + 1) % this.nodes.length;
+  turnFrom(node?: number): void {
+    this.#turns.turnFrom(node);
   }
 
   /** Asks a few nodes in turn, each for so long at most. */
   async clusterTimeMs(ms: number): Promise<number | undefined> {
     for (let tries = Math.min(this.nodes.length, maxTimeTries); tries > 0 && !this.#closed; tries--) {
-      const node = this.#node;
+      const { node } = this.#turns;
       const response = await this.#exchange(node, "GET", "/healthz", undefined, ms, ms).catch(() => undefined);
       const told = Number(response?.headers["ledgerline-time"]);
       if (told > 0) return told;
@@ -156,13 +140,16 @@ export class Transport {
     const target = `/v1/${path}?timeout_ms=${Math.ceil(ms * shareOfTheNode)}`;
     const payload = Object.keys(body).length > 0 ? encode(body) : undefined;
     const response = await this.#exchange(node, method, target, payload, ms, clock.leftMs);
+    const named = response.headers["ledgerline-cluster"]?.toString();
+    if (named && this.cluster && named !== this.cluster) this.#strangers.add(node);
+    else this.#strangers.delete(node);
     const reply = replyOf(response);
     const refusal = reply.error && fromRefusal(reply.error);
     if (refusal instanceof NotFound && refusal.message.startsWith(unknownPath)) {
       throw new Invalid(`the node does not know this call, and may need an upgrade: ${refusal.message}`);
     }
     // A cluster without tables may be a mistake.
-    if (!this.cluster && isFromATable(path, reply)) this.cluster = response.headers["ledgerline-cluster"]?.toString();
+    if (!this.cluster && isFromATable(path, reply)) this.cluster = named;
     if (refusal) throw refusal;
     return reply;
   }

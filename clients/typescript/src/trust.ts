@@ -17,6 +17,7 @@ export class Trust {
   readonly options: ConnectionOptions;
   readonly #file?: string;
   readonly #revoked = new Set<bigint>();
+  readonly #serials = new WeakMap<TLSSocket, string | undefined>();
   #readAt = performance.now();
 
   constructor(tls: TLS) {
@@ -41,7 +42,9 @@ export class Trust {
       }
     }
     if (this.#revoked.size === 0) return false;
-    const serial = socket.getPeerX509Certificate()?.serialNumber;
+    // Before Node.js 26, getPeerX509Certificate answers only once for a socket. This one is slow, so its answer is kept.
+    const serial = this.#serials.get(socket) ?? socket.getPeerCertificate()?.serialNumber;
+    this.#serials.set(socket, serial);
     return serial === undefined || this.#revoked.has(BigInt(`0x${serial}`));
   }
 

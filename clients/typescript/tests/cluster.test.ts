@@ -17,7 +17,7 @@ test("every value comes back as it was put", async () => {
   const table = await newTable("values");
   const record = {
     id: 2n ** 70n,
-    near: [Number.MAX_SAFE_INTEGER, 2n ** 53n + 1n, -(2n ** 63n), 0.1, 1e-7, 0.30000000000000004],
+    near: [Number.MAX_SAFE_INTEGER, 2n ** 53n + 1n, -(2n ** 63n), 0.1, 1e-7, 0.30000000000000004, 1e21, -1.5e300],
     long: new ll.Decimal("0.12345678901234567890123456789"),
     text: '12345678901234567890 1e5 \\" \0 😀',
     bytes: Buffer.from([0, 255]),

@@ -69,6 +69,38 @@ test("writeAll fetches old records for as long as some come, and none passes for
   assert.ok(result instanceof ll.OutcomeUnknown && result.request_id);
 });
 
+test("a load goes on for as long as a rate lets some through", async (t) => {
+  const busy = refusal("overloaded", { retry_after_ms: 400 });
+  const address = await node(t, (body) => ({
+    results: body.writes.map((_: unknown, i: number) => (i ? busy : written)),
+  }));
+  const began = performance.now();
+  assert.equal(await tableAt(address, 3000).load(Array(10).fill(key)), 10);
+  assert.ok(performance.now() - began > 9 * 400);
+});
+
+test("the wait for a resharding moves on from a node that is cut off", async (t) => {
+  let cutOff: number | undefined;
+  const nodes = [0, 1].map((i) => node(t, () => ({ unconfirmed: (cutOff ??= i) === i })));
+  await tableAt(await Promise.all(nodes)).waitUntilResharded(AbortSignal.timeout(20_000));
+});
+
+test("duplicates are listed by a node that takes no samples", async (t) => {
+  const duplicates = [{ match: key, keys: [key] }];
+  const old = await node(t, (body, _, { url }) => {
+    const state = url?.includes("x.duplicates") ? "ready" : "failed";
+    return body.skip_sample ? refusal("invalid") : { version: 1, state, types: [{ field: "id" }], duplicates };
+  });
+  assert.deepEqual(await tableAt(old).index("x").duplicates(), duplicates);
+});
+
+test("a watch ends once every node is of another cluster", { timeout: 60_000 }, async (t) => {
+  const stranger = await node(t, () => refusal("unavailable"));
+  const db = new ll.Client(stranger, { cluster: "earlier" });
+  t.after(() => db.close());
+  await assert.rejects(db.table("t").watch().next(), ll.CursorExpired);
+});
+
 test("a call that a node lacks denies no record", async (t) => {
   const address = await node(t, () => refusal("not_found", { message: "no such path: see docs/api.md" }));
   assert.ok((await tableAt(address).getAll([key]))[0] instanceof ll.Invalid);
@@ -150,6 +182,8 @@ test("a running client heeds a list of revocations that is put beside its certif
   const address = await listen(t, server);
   await assert.rejects(new ll.Client(address, { tls: {}, timeoutMs: 500 }).status(), ll.Unavailable);
   const db = new ll.Client(address, { tls: own, apiKey: "secret", timeoutMs: 2000 });
+  let connections = 0;
+  server.on("secureConnection", () => connections++);
   for (const [lists, refused] of [
     [ofOther, false],
     [ofOther, false],
@@ -159,6 +193,7 @@ test("a running client heeds a list of revocations that is put beside its certif
     writeFileSync(join(own, "revoked.crl"), lists ?? "");
     await sleep(1100);
     await (refused ? assert.rejects(db.status(), /revoked|timed out/) : db.status());
+    if (!refused) assert.equal(connections, 1, "a sound node keeps its connection");
   }
   assert.deepEqual(heard, ["Bearer secret", "Bearer secret"]);
 });

@@ -98,12 +98,15 @@ class BatchCalls(SourceCalls):
             again = [p for p, reply in zip(sent, replies) if self._take(p, reply, bool(body["retry"]))]
             left = held + again
             cut = sum(not isinstance(reply, Error) and "cut" in reply for reply in replies)
-            if len(again) < len(sent) and (cut or most < _BATCH):
-                # A reply holds only so many large records, and the rest are no worse off.
+            progressed = len(again) < len(sent)
+            if progressed and (cut or most < _BATCH):
                 # The node reads all that it is asked for, so the next request has not many more than have fitted.
-                most, clock = min(2 * (len(sent) - cut), _BATCH), Backoff(self._client.timeout)
+                most = min(2 * (len(sent) - cut), _BATCH)
             elif again:
                 yield clock.pause(max(p.result.retry_after if isinstance(p.result, Error) else 0 for p in again))
+            # A reply holds only so many large records, and a key's rate lets only so many through.
+            if progressed:  # The rest are no worse off.
+                clock = Backoff(self._client.timeout)
             if clock.left() <= 0:
                 break
         unsent = Unavailable("no time to try")

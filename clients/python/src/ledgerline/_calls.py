@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 from ._errors import Error, Invalid, Unavailable
 from ._steps import Pause, Steps, T
-from ._transport import Backoff, Transport
+from ._transport import MAX_SECONDS, Backoff, Transport
 from ._writes import request_id_at
 
 POLL = Pause(0.2)
@@ -64,17 +64,24 @@ class ClientCalls:
     def _read(self, method: str, path: str, **body: object) -> Steps[Any]:
         return (yield from self._transport.call(method, path, _given(body), Backoff(self.timeout)))
 
+    def _read_at_length(self, method: str, path: str, **body: object) -> Steps[Any]:
+        return (yield from self._transport.call(method, path, _given(body), self._long_clock()))
+
+    def _long_clock(self) -> Backoff:
+        """Is for the calls that take longer than those of data."""
+        return Backoff(max(self.timeout, _ALTER_SECONDS))
+
     def _alter(self, method: str, path: str, **body: object) -> Steps[None]:
         """Changes the catalog.
 
         The id and the version keep a late try, or a call that was left in doubt and made again, from dropping
         what has since been given the name.
         """
-        timeout = max(self.timeout, _ALTER_SECONDS)
-        body = {**_given(body), "seen_version": (yield from self._catalog_version(Backoff(timeout)))}
+        body = {**_given(body), "seen_version": (yield from self._catalog_version(self._long_clock()))}
 
         def send(request_id: str) -> Steps[Any]:
-            return self._transport.call(method, path, {**body, "request_id": request_id}, Backoff(timeout), writes=True)
+            sent = {**body, "request_id": request_id}
+            return self._transport.call(method, path, sent, self._long_clock(), writes=True)
 
         yield from self._draw(send)
 
@@ -101,7 +108,7 @@ class ClientCalls:
     def _learn_time(self) -> Steps[None]:
         """Asks once. Under an id from far ahead, a lost reply would leave the request in doubt."""
         if self._clock_error_ns is None:
-            told_ns = yield from self._transport.cluster_time_ns(self.timeout * _SHARE_FOR_THE_TIME)
+            told_ns = yield from self._transport.cluster_time_ns(min(self.timeout, MAX_SECONDS) * _SHARE_FOR_THE_TIME)
             error_ns = time.time_ns() - told_ns if told_ns else 0
             # A cluster whose clocks are fast is not followed unasked.
             self._clock_error_ns = error_ns if error_ns > _CLOCK_TOLERANCE_NS else 0

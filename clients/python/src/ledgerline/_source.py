@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
 from ._calls import POLL, ClientCalls
-from ._errors import Error, IndexNotReady, NotCurrent
+from ._errors import Error, IndexNotReady, Invalid, NotCurrent
 from ._results import Page, Row, Totals, page_of, with_page
 from ._session import Tokens
 from ._steps import Steps
@@ -28,7 +28,10 @@ class SourceCalls:
         return self._client._alter("DELETE", self._path)
 
     def _status(self) -> Steps[dict[str, Any]]:
-        return self._client._read("GET", self._path)
+        status: dict[str, Any] = yield from self._client._read("GET", self._path)
+        if status.get("unconfirmed"):  # This node may be cut off, and never hear more.
+            self._client._transport.turn_to_next_node()
+        return status
 
     def _reshard(self, shards: int) -> Steps[None]:
         """Starts to change its number of shards, and returns at once. It serves meanwhile."""
@@ -208,7 +211,9 @@ class IndexCalls(SourceCalls):
     def _sample(self, /, partition: Sequence[str], **definition: Any) -> Steps[dict[str, Any]]:
         """Returns what an index with these arguments of create would hold, by a sample. It makes nothing."""
         path = self._path + "/sample"
-        sample: dict[str, Any] = yield from self._client._read("POST", path, partition=partition, **definition)
+        sample: dict[str, Any] = yield from self._client._read_at_length(
+            "POST", path, partition=partition, **definition
+        )
         return sample
 
     def _wait_until_ready(self, timeout: float = float("inf")) -> Steps[None]:
@@ -235,8 +240,14 @@ class IndexCalls(SourceCalls):
         twin = IndexCalls(self._client, None, self._path + ".duplicates")
         kept = ("partition", "each", "where", "types", "case_insensitive", "plain_names", "shards")
         definition = {name: status.get(name) for name in kept}
-        # Records that its types leave out would refuse the twin too.
-        yield from self._client._alter("PUT", twin._path, **definition, skip_sample=bool(status.get("types")) or None)
+        skip_sample = bool(status.get("types"))  # Records that its types leave out would refuse the twin too.
+        try:
+            yield from self._client._alter("PUT", twin._path, **definition, skip_sample=skip_sample)
+        except Invalid:
+            if not skip_sample:
+                raise
+            # Nodes that do not know the option take no sample.
+            yield from self._client._alter("PUT", twin._path, **definition)
         try:
             yield from twin._wait_until_ready()
             found = yield from twin._scan_duplicates()

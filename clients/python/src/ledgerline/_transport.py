@@ -10,6 +10,7 @@ from typing import Any
 from . import _json
 from ._errors import (
     ConditionFailed,
+    CursorExpired,
     Duplicate,
     Error,
     Forbidden,
@@ -24,7 +25,7 @@ from ._errors import (
 from ._steps import Exchange, Pause, Response, Steps
 
 # All tries of a write fall well within the ten minutes for which a shard can always answer them.
-_MAX_SECONDS = 180.0
+MAX_SECONDS = 180.0
 # A frozen node may use up only this share of a call's time.
 _SHARE_OF_ONE_TRY = 1 / 3
 # A node gives up sooner than we do, so that its reason arrives in time.
@@ -35,6 +36,7 @@ _MAX_TIME_TRIES = 3
 _OUT_OF_REACH = Unavailable.code, OutcomeUnknown.code
 # A node refuses a call that it lacks as not_found, and only these words tell that from a missing record.
 _UNKNOWN_PATH = "no such path"
+_REPLACED = "another cluster has taken the place of this feed's; make a new client, and begin again with a snapshot"
 
 # It has no state, so forked workers do not pause in step, and an application's seed is left alone.
 _random = random.SystemRandom()
@@ -47,7 +49,7 @@ class Backoff:
     """The time that a call has left, and its pauses between tries."""
 
     def __init__(self, timeout: float) -> None:
-        self.timeout = min(timeout, _MAX_SECONDS)
+        self.timeout = min(timeout, MAX_SECONDS)
         self._deadline = time.monotonic() + self.timeout
         if spent := time_spent.get():
             self._deadline -= spent
@@ -75,6 +77,8 @@ class Transport:
         if api_key:
             self._headers["Authorization"] = "Bearer " + api_key
         self._node = _random.randrange(len(addresses))
+        self._strangers: set[str] = set()
+        """The addresses whose last answer named another cluster."""
 
     def call(
         self, method: str, path: str, body: dict[str, object], clock: Backoff, *, writes: bool = False
@@ -96,6 +100,8 @@ class Transport:
             except (Unavailable, NotCurrent) as error:
                 if isinstance(error, NotCurrent) and body.get("cursor") and not error.retry_after:
                     raise  # A row has moved behind the cursor, and no further try can bring it back.
+                if left == float("inf") and self._strangers.issuperset(self._addresses):
+                    raise CursorExpired(_REPLACED) from error
                 setback = error
             except (Unauthenticated, Forbidden) as error:
                 if not body.get("retry"):
@@ -136,6 +142,11 @@ class Transport:
         response: Response = yield self._exchange(
             address, method, url, _json.encode(body).encode() if body else None, seconds, left
         )
+        named = response.header(_CLUSTER_HEADER.lower())
+        if named and self.cluster and named != self.cluster:
+            self._strangers.add(address)
+        else:
+            self._strangers.discard(address)
         try:
             reply = _json.decode(response.body)
             refusal = None if response.status == 200 else from_reply(reply["error"])
@@ -144,7 +155,7 @@ class Transport:
         if isinstance(refusal, NotFound) and str(refusal).startswith(_UNKNOWN_PATH):
             raise Invalid(f"the node at {address} does not know this call, and may need an upgrade: {refusal}")
         if not self.cluster and _is_from_a_table(path, reply):  # A cluster without tables may be a mistake.
-            self.cluster = response.header(_CLUSTER_HEADER.lower())
+            self.cluster = named
         if refusal:
             raise refusal
         return reply

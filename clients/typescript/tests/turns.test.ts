@@ -1,0 +1,40 @@
+/** More calls at once than a node is sent. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import * as ll from "ledgerline";
+import { node } from "./nodes.js";
+
+const row = { record: {}, version: 1 };
+const gets = (db: ll.Client, length: number) =>
+  Promise.allSettled(Array.from({ length }, (_, id) => db.table("t").get({ id })));
+
+test("no call stays in line for a node that the client has turned from", async (t) => {
+  let frozen: number | undefined;
+  let lost = 0;
+  // The node that is called first never answers.
+  const nodes = [0, 1].map((i) => node(t, () => ((frozen ??= i) === i ? void lost++ : row)));
+  const results = await gets(new ll.Client(await Promise.all(nodes), { timeoutMs: 12_000 }), 600);
+  assert.deepEqual([results.filter(({ status }) => status === "rejected"), lost], [[], 128]);
+});
+
+test("a healthy node serves a line that is longer than the timeout", async (t) => {
+  const db = new ll.Client(await node(t, () => sleep(400, row)), { timeoutMs: 6000 });
+  const results = await gets(db, 128 * 17);
+  assert.equal(results.filter(({ status }) => status === "rejected").length, 0);
+});
+
+test("in an outage the line ends with the calls ahead of it", async (t) => {
+  let heard = 0;
+  const results = await gets(new ll.Client(await node(t, () => void heard++), { timeoutMs: 600 }), 5000);
+  assert.ok(results.every((result) => result.status === "rejected" && result.reason instanceof ll.Unavailable));
+  assert.ok(heard < 2500, `${heard} requests`);
+});
+
+test("closing ends the calls in the line, and sends none", async (t) => {
+  let heard = 0;
+  const db = new ll.Client(await node(t, () => void (++heard === 128 && db.close())), { timeoutMs: 60_000 });
+  assert.ok((await gets(db, 200)).every(({ status }) => status === "rejected"));
+  assert.equal(heard, 128);
+});

@@ -75,13 +75,53 @@ func TestAPageIsSafeOnlyIfEveryStageOfItsCommandSucceeds(t *testing.T) {
 func TestALineIsRefusedIfTheShellWouldPassOverAFailureInIt(t *testing.T) {
 	for line, want := range map[string]bool{
 		"a && b": true, "a; b && c": true, "awk '$1 && $2 { x; y }'; b": true, "if a && b; then c; fi; d": true, "a && b || true; c": true,
-		"while a && b; do c; done": true, "a 2>&1; b": true,
+		"while a && b; do c; done": true, "a 2>&1; b": true, "jq -c .record | ./load": true, "a || { echo no; exit 1; }": true,
+		`export A=1; B="$C" a "${D:-e}" $((1 + 2)) <<<"$F"`: true, `[[ -e f ]]; x="$(a | b)"; c "$x"`: true, "set -u; . ./env; a": true,
 		"a && b; c": false, "a && b\nc": false, "(a && b; c) | d": false, "{ a && b; }; c": false, "if a; then b && c; fi; d": false,
-		"while read x; do a && b; done": false, "a &": false, "a & wait": false, "a 'b": false,
+		"while read x; do a && b; done": false, "a &": false, "a & wait": false, "a 'b": false, "a &>log": false,
+		"tee >(a) | b": false, "b <(a)": false, "b > >(a)": false, `b "$(a)"`: false, "b `a`": false, "export x=$(a)": false, "x=$(a) b": false,
+		"x=$(a) y=$(b)": false, "x=$(a)$(b)": false, "b ${x:-$(a)}": false, "b ${x:$(a)}": false, "b ${x/y/$(a)}": false, "b $(($(a)))": false,
+		"b <<E\n$(a)\nE": false, "for x in $(a); do b; done": false, "x=$(a; b)": false, "(a; b) && c": false, "{ a; b; } || c": false,
+		"if a; b; then c; fi": false, "f() { a; b; }; f && c": false, "while read x; do a; done && b": false, "! a; b": false,
+		"{ a; } >missing/file; b": false, "set +e; a; b": false, "eval 'a && b; c'": false, "coproc a": false,
 	} {
 		if _, err := ToCommand(t.Context(), line, nil, nil); (err == nil) != want {
 			t.Errorf("%q gets %v", line, err)
 		}
+	}
+}
+
+// Each form has a hole for another. A failing reader goes into every nesting of three.
+func TestNoAcceptedLineHidesAFailure(t *testing.T) {
+	forms := []string{
+		"%s; true", "true; %s", "%s && true", "true && %s", "%s | true", "true | %s", "{ %s; }", "( %s )", "x=$( %s )", `: "$( %s )"`,
+		"if true; then %s; fi", `for x in 1 2; do [ $x = 2 ] || { %s; }; done`,
+	}
+	lines, accepted := []string{"false"}, 0
+	for range 3 {
+		var outer []string
+		for _, form := range forms {
+			for _, line := range lines {
+				outer = append(outer, fmt.Sprintf(form, line))
+			}
+		}
+		lines = outer
+	}
+	outlet, err := ToCommand(t.Context(), "", nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shell := outlet.(command)
+	for _, shell.line = range lines {
+		if checkLine(shell.line) != nil {
+			continue
+		}
+		if accepted++; shell.Deliver(t.Context(), nil) == nil {
+			t.Errorf("%q succeeds", shell.line)
+		}
+	}
+	if accepted < len(lines)/3 {
+		t.Errorf("only %d of %d lines are accepted", accepted, len(lines))
 	}
 }
 

@@ -743,12 +743,12 @@ components:
       required: [records, table_records, whole, even, entries, estimated_entries, estimated_bytes, mistyped, unindexable, duplicates, misfits]
       properties:
         records: {type: integer, description: How many were read.}
-        table_records: {type: integer, description: About how many the table has.}
+        table_records: {type: [integer, "null"], description: "About how many the table has. If that is unknown it is null, as the estimates then are."}
         whole: {type: boolean, description: All were read.}
         even: {type: boolean, description: "The sample spans the order of the keys, and has not only the lowest."}
         entries: {type: integer}
-        estimated_entries: {type: integer, description: For the whole table.}
-        estimated_bytes: {type: integer, description: "For the whole table and one replica, before compression."}
+        estimated_entries: {type: [integer, "null"], description: For the whole table.}
+        estimated_bytes: {type: [integer, "null"], description: "For the whole table and one replica, before compression."}
         mistyped: {type: integer}
         unindexable: {type: integer}
         duplicates: {type: integer, description: The unique values that another record of the sample has too.}

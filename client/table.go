@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -67,6 +68,10 @@ func (t Table) Create(ctx context.Context, spec TableSpec) error {
 	}
 	if spec.Offline {
 		create.Origin = &api.Origin{From: topology.OfflineOrigin}
+		takesLoads := func(format uint32) *api.Error { return version.Require(format, version.TableLoads, "an offline table") }
+		if err := t.client.data.CheckFormat(ctx, takesLoads); err != nil {
+			return err
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(spec.Indexes)) {
 		definition, err := spec.Indexes[name].definition()

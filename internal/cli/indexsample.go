@@ -32,16 +32,18 @@ func (r *remote) sampleIndex(ctx context.Context, table, name string, spec clien
 func (p printer) sample(s describe.Sample) {
 	count := func(n uint64) string { return humanize.Comma(int64(n)) }
 	read, about := "all "+count(s.Records), ""
-	if !s.Whole {
-		read, about = count(s.Records)+" of about "+count(s.TableRecords), "about "
+	if s.TableRecords == nil {
+		read = count(s.Records) + " of an unknown number"
+	} else if !s.Whole {
+		read, about = count(s.Records)+" of about "+count(*s.TableRecords), "about "
 	}
 	if !s.Even {
 		read += ", only those with the lowest keys"
 	}
-	rows := [][]any{
-		{"records read", read},
-		{"entries", about + count(s.EstimatedEntries)},
-		{"size", "about " + humanize.Bytes(s.EstimatedBytes) + " for each replica, before compression"},
+	rows := [][]any{{"records read", read}}
+	if s.TableRecords != nil {
+		rows = append(rows, []any{"entries", about + count(*s.EstimatedEntries)},
+			[]any{"size", "about " + humanize.Bytes(*s.EstimatedBytes) + " for each replica, before compression"})
 	}
 	for _, fault := range []struct {
 		name    string

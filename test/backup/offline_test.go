@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -50,6 +51,7 @@ func TestAChangeThatAnOfflineTableHasRefusedNeverTakesEffect(t *testing.T) {
 	index := &api.CreateIndex{Name: &api.IndexName{Table: "accounts", Index: "notes"}, Definition: &api.IndexDefinition{Partition: []string{"note"}}}
 	changes := []*api.AlterRequest{
 		{Change: &api.AlterRequest_SetExpiry{SetExpiry: &api.SetExpiry{Table: "accounts", Field: "created"}}},
+		{Change: &api.AlterRequest_SetChanges{SetChanges: &api.SetChanges{Table: "accounts"}}},
 		{Change: &api.AlterRequest_Reshard{Reshard: &api.Reshard{Table: "accounts", Shards: 2}}},
 		{Change: &api.AlterRequest_CreateIndex{CreateIndex: index}},
 	}
@@ -59,6 +61,9 @@ func TestAChangeThatAnOfflineTableHasRefusedNeverTakesEffect(t *testing.T) {
 			req.RequestId, req.RequestMs = uint64(i+1), drawn
 			_, err := r.Alter(r.Context(), req.CloneVT())
 			r.refused(err, "is offline")
+			if !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("%v gets %v", req, err)
+			}
 		}
 	}
 	allRefused()

@@ -75,6 +75,8 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 	s.Whole, s.Even, s.TableRecords = whole == segments, whole > 0, max(from.Records, s.Records)
 	if s.Whole {
 		s.TableRecords = s.Records
+	} else if from.Records == 0 { // The sample's own size says nothing of the table's.
+		s.TableRecords = 0
 	}
 	return s, nil
 }

@@ -64,6 +64,15 @@ func TestASampleThatRunsOutOfTimeSaysThatItIsUneven(t *testing.T) {
 	}
 }
 
+func TestASampleDoesNotPassForATableOfUnknownSize(t *testing.T) {
+	f := &fakeTable{records: 100_000, examined: 1 << 30, shards: 4}
+	from := Source{Table: &api.Table{Key: []string{"id"}, Ranges: make([]*api.Range, f.shards)}, Scan: f.scan, Now: time.Now}
+	s, err := Take(t.Context(), from, &api.IndexDefinition{Partition: []string{"id"}}, Quick)
+	if err != nil || s.Whole || s.Records == 0 || s.TableRecords != 0 {
+		t.Fatalf("%v, %v", s, err)
+	}
+}
+
 func TestASamplePassesOverAShardThatIsDown(t *testing.T) {
 	table := &fakeTable{records: 100_000, examined: 1 << 30, shards: 4, down: func(shard uint32) bool { return shard == 0 }}
 	if s, err := table.take(t, Quick); err != nil || s.Whole || s.Records == 0 {

@@ -10,10 +10,17 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // RenewToken has every shard of a table check some tokens, and returns one for all that they have now.
 func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []string) (string, error) {
+	// An older leader would take the question for a load, and refuse that.
+	if err := d.CheckFormat(ctx, func(format uint32) *api.Error {
+		return version.Require(format, version.TableLoads, "a consistent scan, or a token for a whole table,")
+	}); err != nil {
+		return "", err
+	}
 	table, err := d.loadedTable(ctx, id)
 	if err != nil {
 		return "", err

@@ -17,14 +17,16 @@ func (l *leader) setChanges(e *edit, c *api.SetChanges, subject *wire.AlterOutco
 	if c.GetTableId() != 0 || c.GetNewTables() {
 		return api.Errorf(api.Error_INVALID, "table_id and new_tables are only for a backup's hold")
 	}
-	t, refusal := l.ahead.ServingTable(c.GetTable())
+	t, refusal := findTable(l.ahead, c.GetTable())
 	if refusal != nil {
-		return &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE, Message: refusal.Message}
+		return refusal
 	}
 	if err := schema.CheckRetention(c.Retention); err != nil {
 		return shard.AsError(err)
 	}
-	subject.Table = t.Id
+	if subject.Table = t.Id; t.Dropping {
+		return nil
+	}
 	if t.Standby.GetFollower() != 0 { // A feed of the follower's writes would not be one of the table's.
 		if asked := withKeptSize(c.Retention, t.Standby.Changes); !asked.EqualVT(t.Standby.Changes) {
 			e.table(t.Id).Standby.Changes = asked

@@ -157,10 +157,10 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 
 // mustServeFor returns the table of a change, if that does not serve yet and the change needs it to.
 // Nobody but its restore may give it an index, since that marks the table as loaded. And the end of a restore sets the table's
-// expiry and its least number of shards, and would undo a change of those.
+// expiry, its feed and its least number of shards, and would undo a change of those.
 func (l *leader) mustServeFor(req *api.AlterRequest) *api.Table {
 	t, index := l.ahead.TableNamed(auth.Altered(req)), req.GetCreateIndex()
-	if t.GetRestoring() && !t.Dropping && (req.GetSetExpiry() != nil || req.GetReshard() != nil || index != nil && index.RestoredFrom != t.Origin.From) {
+	if t.GetRestoring() && !t.Dropping && (req.GetSetExpiry() != nil || req.GetSetChanges() != nil || req.GetReshard() != nil || index != nil && index.RestoredFrom != t.Origin.From) {
 		return t
 	}
 	return nil

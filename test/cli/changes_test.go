@@ -135,6 +135,8 @@ func TestImportOfChanges(t *testing.T) {
 	history := sourceHistory(random)
 	t.Run("guide", func(t *testing.T) { movingIn(newShell(t, cluster), history) })
 	t.Run("faults", func(t *testing.T) { faultyChanges(newShell(t, cluster)) })
+	t.Run("replies", func(t *testing.T) { streamReplies(newShell(t, cluster)) })
+	t.Run("lists", func(t *testing.T) { listsThatComeAsNull(newShell(t, cluster)) })
 	for name, spell := range map[string]func(sourceWrite) string{"postgres": sourceWrite.ofPostgres, "mysql": sourceWrite.ofMySQL} {
 		t.Run(name, func(t *testing.T) {
 			s, command := newShell(t, cluster), "import "+name+" events --changes --format debezium"
@@ -205,6 +207,47 @@ func movingIn(s shell, history []sourceWrite) {
 	step(6)
 }
 
+func (s shell) saveText(name, text string) {
+	s.save(name, make([]sourceWrite, 1), func(sourceWrite) string { return text })
+}
+
+func streamReplies(s shell) {
+	const command = "import replies reply --changes --format dynamodb"
+	s.ok("table create replies", "")
+	with := func(id int, value string) string {
+		return strings.Replace(sourceWrite{1, id, "a"}.streamed(), `{"S": "a"}`, value, 1)
+	}
+	records := []string{with(1, `{"S": "a"}`), with(2, `{"M": {"$bytes": {"S": "AP8="}}}`), with(3, `{"B": "*"}`), with(4, `{"S": "a", "S": "b"}`), with(5, `{"S": "b"}`)}
+	s.saveText("reply", `{"Records": [`+strings.Join(records, ",")+`]}`)
+	s.fails(command, `(?s)line 1: record 2 of its Records.*record 3 of.*record 4 of.*3 of the changes were refused`)
+	s.hasEmails("replies", map[int]string{1: "a", 5: "b"})
+
+	s.Log("A megabyte of the smallest values, as DynamoDB counts them, is indented as AWS's command line does.")
+	list := `{"L": [` + strings.Repeat(`{"BOOL": false},`, 99_999) + `{"BOOL": false}]}`
+	var reply bytes.Buffer
+	records = []string{with(6, list), with(7, list), with(8, list), with(9, list), with(10, list)}
+	if err := json.Indent(&reply, []byte(`{"Records": [`+strings.Join(records, ",")+`]}`), "", "    "); err != nil {
+		s.Fatal(err)
+	}
+	s.saveText("reply", reply.String())
+	s.ok(command, "Applied 5 ")
+}
+
+// Without REPLICA IDENTITY FULL an update has no row before it, and a large array of most types comes as null.
+func listsThatComeAsNull(s shell) {
+	const command = "import lists events --changes --format debezium"
+	s.ok("table create lists", "")
+	event := func(number int, list string) string {
+		return strings.Replace(sourceWrite{number, 1, "a"}.ofPostgres(), `"email": "a"`, `"email": "a", "readings": `+list, 1) + "\n"
+	}
+	s.saveText("events", event(1, "[0.5]")+event(2, "null")+event(3, "["+strings.Repeat("0.5,", 300)+"1]")+event(4, "null"))
+	for range 2 {
+		s.fails(command, `(?s)^line 4: column "readings" is null.*REPLICA IDENTITY.* 1 of the changes`)
+	}
+	s.saveText("events", strings.Replace(event(5, "null"), `"before": null`, `"before": {"id": 1}`, 1))
+	s.ok(command, "Applied 1 ")
+}
+
 func faultyChanges(s shell) {
 	const command = "import faults events --changes --format debezium"
 	s.ok("table create faults", "")
@@ -217,23 +260,25 @@ func faultyChanges(s shell) {
 	s.fails("import faults events --changes", "needs --format")
 	s.fails(command+" --if-absent", "only with --format")
 	s.ok(command, "Applied 1 ")
+	const emailIsDecimal = `{"fields": [{"field": "after", "fields": [{"field": "email", "name": "org.apache.kafka.connect.data.Decimal"}]}]}`
 	next := sourceWrite{1001, 1, "b"}.ofPostgres()
 	for line, want := range map[string]string{
-		sourceWrite{1000, 1, "b"}.ofPostgres():                                                                 "order is unknown",
-		sourceWrite{2000, 1, "b"}.event(`"lsn": 5`):                                                            "earlier in the source's log",
-		sourceWrite{1001, 2, "a"}.ofPostgres():                                                                 "line 1: duplicate",
-		strings.Replace(next, `"t"`, `"other"`, 1):                                                             "follows",
-		strings.Replace(next, `"u"`, `"t"`, 1):                                                                 "truncated",
-		strings.Replace(next, `"id": 1,`, ``, 1):                                                               `"id"`,
-		strings.Replace(next, `"b"`, `"__debezium_unavailable_value"`, 1):                                      "REPLICA IDENTITY",
-		`{"schema": {"fields": [{"name": "org.apache.kafka.connect.data.Decimal"}]}, "payload": ` + next + `}`: "decimal.handling.mode",
-		`{"id": 1, "email": "b"}`:                                                                              "envelope",
-		next[:len(next)-1]:                                                                                     "malformed",
+		sourceWrite{1000, 1, "b"}.ofPostgres():                            "order is unknown",
+		sourceWrite{2000, 1, "b"}.event(`"lsn": 5`):                       "earlier in the source's log",
+		sourceWrite{1001, 2, "a"}.ofPostgres():                            "line 1: duplicate",
+		strings.Replace(next, `"t"`, `"other"`, 1):                        "follows",
+		strings.Replace(next, `"u"`, `"t"`, 1):                            "truncated",
+		strings.Replace(next, `"id": 1,`, ``, 1):                          `"id"`,
+		strings.Replace(next, `"b"`, `"__debezium_unavailable_value"`, 1): "REPLICA IDENTITY",
+		`{"schema": ` + emailIsDecimal + `, "payload": ` + next + `}`:     "decimal.handling.mode",
+		strings.Replace(next, `"u"`, `"r"`, 1):                            "row of a snapshot is later",
+		`{"id": 1, "email": "b"}`:                                         "envelope",
+		next[:len(next)-1]:                                                "malformed",
 	} {
 		given(line)
 		s.fails(command, want)
 	}
-	given(strings.Replace(next, `"u"`, `"r"`, 1))
+	given(strings.Replace(sourceWrite{999, 1, "b"}.ofPostgres(), `"u"`, `"r"`, 1))
 	s.ok(command, "Applied 0 ")
 	s.hasEmails("faults", map[int]string{1: "a"})
 

@@ -135,6 +135,8 @@ type lineReader struct {
 	rest    []byte
 	midLine bool
 	err     error
+	// unindents leaves out the spaces that begin a line.
+	unindents bool
 }
 
 func (r *lineReader) Read(into []byte) (int, error) {
@@ -142,6 +144,9 @@ func (r *lineReader) Read(into []byte) (int, error) {
 		r.rest, r.err = r.input.ReadSlice('\n')
 		if !r.midLine && bytes.HasPrefix(r.rest, []byte(byteOrderMark)) {
 			copy(r.rest, "   ")
+		}
+		if text := bytes.TrimLeft(r.rest, " \t"); r.unindents && !r.midLine && len(text) > 0 {
+			r.rest = text
 		}
 		if r.midLine = errors.Is(r.err, bufio.ErrBufferFull); r.midLine {
 			r.err = nil

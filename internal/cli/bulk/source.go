@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -141,12 +142,14 @@ var errTooLong = errors.New("it is too long: a record may have 400 KB at most")
 type bounded struct {
 	input io.Reader
 	read  int
+	// limit, unless 0, replaces maxLineBytes.
+	limit int
 }
 
 func (b *bounded) renew() { b.read = 0 }
 
 func (b *bounded) Read(into []byte) (int, error) {
-	if b.read > maxLineBytes {
+	if b.read > cmp.Or(b.limit, maxLineBytes) {
 		return 0, errTooLong
 	}
 	n, err := b.input.Read(into)

@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/handover"
 	"github.com/ledgerline/ledgerline/internal/cli/bulk"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -45,7 +46,17 @@ type Change struct {
 	Fields  record.Doc
 	Deletes bool
 
+	// order is set with the Sequence. readAt, unless empty, is the sequence at which a row's snapshot was taken.
+	order  logOrder
+	readAt string
+	// checkValues, unless nil, refuses fields that the format has not spelled as the source has them.
+	checkValues func(record.Doc) error
+	// mayLackLists says that a null may stand for a list that has not changed.
+	mayLackLists bool
+
 	line int64
+	// item, unless 0, is its place among several on its line.
+	item int
 	key  string
 	// refusal, unless nil, is what is wrong with it.
 	refusal error
@@ -111,6 +122,7 @@ func (im *Import) Run(ctx context.Context, input io.Reader) (Counts, error) {
 }
 
 func (im *Import) read(ctx context.Context, input io.Reader, into chan<- *Change) error {
+	var marks passedMarks
 	return bulk.EachJSON(input, func(line int64, text []byte) error {
 		changes, err := formats[im.Format](text)
 		if errors.Is(err, errTruncated) {
@@ -121,6 +133,9 @@ func (im *Import) read(ctx context.Context, input io.Reader, into chan<- *Change
 		for _, c := range changes {
 			if c.line = line; c.refusal == nil {
 				c.refusal = c.prepare(im.Table)
+			}
+			if c.Marks != nil && c.key != "" {
+				marks.addTo(&c)
 			}
 			select {
 			case into <- &c:
@@ -137,11 +152,21 @@ func (c *Change) prepare(table *api.Table) error {
 		return err
 	}
 	key, err := schema.Key(table, c.Fields)
-	if c.key = string(key); err == nil && !c.Deletes {
-		c.Digest = strconv.FormatUint(schema.ValueFingerprint(record.Map(c.Fields)), 36)
+	if err != nil {
+		return err
 	}
-	return err
+	if c.key = string(key); c.Deletes {
+		c.Fields = keys.Document(table.Key, key)
+	} else {
+		c.Digest = digestOf(record.Map(c.Fields))
+	}
+	if c.checkValues == nil {
+		return nil
+	}
+	return c.checkValues(c.Fields)
 }
+
+func digestOf(v record.Value) string { return strconv.FormatUint(schema.ValueFingerprint(v), 36) }
 
 func nextBatch(ctx context.Context, changes <-chan *Change) (batch []*Change, more bool) {
 	var full <-chan time.Time
@@ -165,6 +190,13 @@ func nextBatch(ctx context.Context, changes <-chan *Change) (batch []*Change, mo
 
 func (im *Import) refuse(c *Change, reason error) {
 	im.counts.Refused++
+	im.warn(c, reason)
+}
+
+func (im *Import) warn(c *Change, reason error) {
+	if c.item > 0 {
+		reason = fmt.Errorf("record %d of its Records: %w", c.item, reason)
+	}
 	im.Warn(c.line, reason)
 }
 
@@ -178,7 +210,8 @@ func (im *Import) applyBatch(ctx context.Context, batch []*Change) error {
 			}
 		}
 		if c.refusal == nil && c.Source != im.source {
-			c.refusal = fmt.Errorf("it is a change of %q, and table %s follows %q", c.Source, im.Table.Name, im.source)
+			c.refusal = fmt.Errorf("it is a change of %q, and table %s follows %q; "+
+				"if that is a partition, set the connector's publish.via.partition.root", c.Source, im.Table.Name, im.source)
 		}
 		if c.refusal != nil {
 			im.refuse(c, c.refusal)
@@ -238,6 +271,8 @@ func (im *Import) applyWaiting(ctx context.Context, moreToCome bool) error {
 	var passed int
 	for _, line := range byKey(im.waiting) {
 		switch _, writes, err := im.plan(ctx, line); {
+		case isRefusal(err) && ctx.Err() == nil: // They go on waiting, and are told so below.
+			lines, records = append(lines, line), append(records, nil)
 		case err != nil:
 			return err
 		case writes == nil: // A later change has passed them.
@@ -271,7 +306,7 @@ func (im *Import) applyWaiting(ctx context.Context, moreToCome bool) error {
 		for _, c := range all {
 			if im.wait(c, refusal); moreToCome && !c.told {
 				c.told = true
-				im.Warn(c.line, fmt.Errorf("it is held back until a later change makes room: %w", refusal))
+				im.warn(c, fmt.Errorf("it is held back until a later change makes room: %w", refusal))
 			}
 		}
 	}
@@ -301,10 +336,16 @@ func (im *Import) apply(ctx context.Context, lines ...[]*Change) (applied int, r
 			return applied, nil, nil
 		case ctx.Err() != nil, e.GetReason() == api.Error_STANDBY, time.Since(began) > patience:
 			return 0, nil, err
-		case e == nil, code == api.Error_INVALID, code == api.Error_DUPLICATE:
+		case isRefusal(err):
 			return 0, err, nil
 		case code == api.Error_NOT_FOUND, code == api.Error_FORBIDDEN, code == api.Error_UNAUTHENTICATED:
 			return 0, nil, err
 		}
 	}
+}
+
+// isRefusal reports whether an error is the fault of a change, and not of the cluster.
+func isRefusal(err error) bool {
+	e, isOfCluster := errors.AsType[*api.Error](err)
+	return err != nil && (!isOfCluster || e.Code == api.Error_INVALID || e.Code == api.Error_DUPLICATE)
 }

@@ -1,6 +1,7 @@
 package cdc
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 
 type dynamoImages struct{ Keys, NewImage attribute.Item }
 
-// dynamoLine is a line of an incremental export or a full one, a stream's record, or a reply or an event that has several of those.
+// dynamoLine is a line of an incremental export or a full one, or a stream's record.
 type dynamoLine struct {
 	dynamoImages `json:",inline"`
 	Metadata     struct{ WriteTimestampMicros jsontext.Value }
@@ -30,29 +31,33 @@ type dynamoLine struct {
 		SequenceNumber              string
 		ApproximateCreationDateTime jsontext.Value
 	} `json:"dynamodb"`
-
-	Records []dynamoLine
 }
 
-func fromDynamoDB(text []byte) ([]Change, error) {
-	var line dynamoLine
-	if err := json.Unmarshal(text, &line); err != nil {
-		return nil, fmt.Errorf("this is no change in DynamoDB's JSON: %w", err)
-	}
-	lines := line.Records
-	if lines == nil {
-		lines = append(lines, line)
-	}
-	var changes []Change
-	for _, line := range lines {
-		c, err := line.change()
-		if err != nil {
-			return nil, err
+// fromDynamoDB also takes a reply or an event that has several of those. A fault in one is that one's alone.
+func fromDynamoDB(text []byte) (changes []Change, _ error) {
+	var reply struct{ Records []jsontext.Value }
+	if bytes.Contains(text, []byte(`"Records"`)) {
+		if err := json.Unmarshal(text, &reply, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); err != nil {
+			return nil, fmt.Errorf("its Records are no list: %w", err)
 		}
-		c.Source = "dynamodb"
-		changes = append(changes, c)
+	}
+	if reply.Records == nil {
+		return []Change{dynamoChange(text, 0)}, nil
+	}
+	for i, text := range reply.Records {
+		changes = append(changes, dynamoChange(text, i+1))
 	}
 	return changes, nil
+}
+
+func dynamoChange(text []byte, item int) Change {
+	var line dynamoLine
+	if err := json.Unmarshal(text, &line); err != nil {
+		return Change{item: item, refusal: fmt.Errorf("this is no change in DynamoDB's JSON: %w", err)}
+	}
+	c, err := line.change()
+	c.Source, c.order, c.item, c.refusal = "dynamodb", inSequence, item, err
+	return c
 }
 
 func (line dynamoLine) change() (c Change, err error) {

@@ -45,7 +45,7 @@ func (im *Import) plan(ctx context.Context, changes []*Change) (applied int, _ [
 	positions, digest := positionsOf(im.Table.Name), sha256.Sum256([]byte(changes[0].key))
 	var row positionRow
 	version, err := im.Client.Table(positions).Get(ctx, client.Fields{"key": digest[:]}, &row)
-	if err != nil && (!errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNoTable)) {
+	if err != nil && !isAbsent(err) {
 		return 0, nil, err
 	}
 	var last *Change
@@ -53,6 +53,11 @@ func (im *Import) plan(ctx context.Context, changes []*Change) (applied int, _ [
 		later := version == 0 && last == nil
 		if !later {
 			if later, err = c.follows(row.Last); err != nil {
+				return 0, nil, err
+			}
+		}
+		if later && c.mayLackLists && hasNull(c.Fields) {
+			if err := im.checkLists(ctx, last, c); err != nil {
 				return 0, nil, err
 			}
 		}
@@ -65,10 +70,26 @@ func (im *Import) plan(ctx context.Context, changes []*Change) (applied int, _ [
 	}
 	write := &api.WriteRequest{Table: im.Table.Name, Fields: last.Fields}
 	if last.Deletes {
-		write = &api.WriteRequest{Table: im.Table.Name, Op: api.WriteRequest_DELETE, Key: keys.Document(im.Table.Key, []byte(last.key)), MayBeAbsent: true}
+		write = &api.WriteRequest{Table: im.Table.Name, Op: api.WriteRequest_DELETE, Key: last.Fields, MayBeAbsent: true}
 	}
 	fields, err := record.Marshal(row)
 	return applied, []*api.WriteRequest{{Table: positions, Fields: fields, IfVersion: new(api.LSN(version))}, write}, err
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrNoTable)
+}
+
+// checkLists holds an update against the change before it or, if that is nil, against the record.
+func (im *Import) checkLists(ctx context.Context, before, update *Change) error {
+	if before != nil {
+		return checkNoListIsLost(before.Fields, update.Fields)
+	}
+	var old record.Doc
+	if _, err := im.Client.Table(im.Table.Name).Get(ctx, keys.Document(im.Table.Key, []byte(update.key)), &old); err != nil && !isAbsent(err) {
+		return err
+	}
+	return checkNoListIsLost(old, update.Fields)
 }
 
 // openPositions makes the table of positions, or finds that it is about the same two tables.

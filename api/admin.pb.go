@@ -257,6 +257,9 @@ type AlterRequest struct {
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
 	// Makes an index without first holding it against a sample of the records. It is no part of what a request id names.
 	SkipSample bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
+	// The node that takes the call sets this, unless the sample is skipped: the index's first build is then `strict`. It is
+	// no part of what a request id names either. From format 7 on.
+	StrictBuild bool `protobuf:"varint,119,opt,name=strict_build,json=strictBuild,proto3" json:"strict_build,omitempty"`
 	// Unless 0, the change is refused unless this is the standby's follower, as in Following. Nobody else may redefine its tables.
 	Follower      uint64 `protobuf:"fixed64,56,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -579,6 +582,13 @@ func (x *AlterRequest) GetIfTableVersion() uint64 {
 func (x *AlterRequest) GetSkipSample() bool {
 	if x != nil {
 		return x.SkipSample
+	}
+	return false
+}
+
+func (x *AlterRequest) GetStrictBuild() bool {
+	if x != nil {
+		return x.StrictBuild
 	}
 	return false
 }
@@ -3642,7 +3652,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xb2\r\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd5\r\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3689,7 +3699,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
 	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1f\n" +
 	"\vskip_sample\x18v \x01(\bR\n" +
-	"skipSample\x12\x1a\n" +
+	"skipSample\x12!\n" +
+	"\fstrict_build\x18w \x01(\bR\vstrictBuild\x12\x1a\n" +
 	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
 	"\x06change\"\\\n" +
 	"\fFollowBackup\x12\x14\n" +

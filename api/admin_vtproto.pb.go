@@ -72,6 +72,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	r.IfTable = m.IfTable
 	r.IfTableVersion = m.IfTableVersion
 	r.SkipSample = m.SkipSample
+	r.StrictBuild = m.StrictBuild
 	r.Follower = m.Follower
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
@@ -1401,6 +1402,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		return false
 	}
 	if this.SkipSample != that.SkipSample {
+		return false
+	}
+	if this.StrictBuild != that.StrictBuild {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3626,6 +3630,18 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.StrictBuild {
+		i--
+		if m.StrictBuild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.SkipSample {
 		i--
@@ -6954,6 +6970,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 	if m.SkipSample {
 		n += 3
 	}
+	if m.StrictBuild {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9667,6 +9686,26 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipSample = bool(v != 0)
+		case 119:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrictBuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StrictBuild = bool(v != 0)
 		case 312:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetSetting", wireType)

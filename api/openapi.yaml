@@ -731,6 +731,8 @@ components:
         duplicate_count: {type: integer, description: "How many values were shared when the build failed."}
         duplicates: &duplicates {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
         unindexable: &unindexable {type: array, items: {type: object, required: [key, reason], properties: {key: *key, reason: {type: string}}}}
+        mistyped_count: {type: integer, description: "How many records its last build left out, since its types forbid them."}
+        mistyped: *unindexable
     SampleIndex:
       type: object
       additionalProperties: false

@@ -65,7 +65,8 @@ type IndexSpec struct {
 	CheckOnRead bool
 	// Shards is how many it begins with, and the fewest that it is given automatically. With 0, the cluster chooses.
 	Shards int
-	// SkipSample makes the index even if a sample of the records does not fit it. It saves at most a few seconds.
+	// SkipSample makes the index even if a sample of the records does not fit it, and lets its build leave out records of
+	// another type instead of failing. It saves at most a few seconds.
 	// It is off since a wrong type refuses writes for good. Turn it on if the records that do not fit are meant to stay out. See
 	// journal/indexes/samples.md.
 	SkipSample bool

@@ -36,7 +36,7 @@ func (p printer) sample(s describe.Sample) {
 		read, about = count(s.Records)+" of about "+count(s.TableRecords), "about "
 	}
 	if !s.Even {
-		read += ", only those with the lowest keys"
+		read += ", mostly those with the lowest or the highest keys"
 	}
 	rows := [][]any{
 		{"records read", read},

@@ -36,7 +36,8 @@ func (a admin) SampleIndex(ctx context.Context, req *api.CreateIndex) (*api.Inde
 		budget.Time = min(budget.Time, time.Until(deadline)/2) // A smaller sample is better than none.
 	}
 	budget.ValueBytes = auth.SampleBytes
-	taken, err := a.takeSample(ctx, table, records{Server: a.Server}.Scan, req.Definition, budget)
+	rated := records{Server: a.Server}
+	taken, err := a.takeSample(ctx, table, rated.Scan, rated.Query, req.Definition, budget)
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +74,11 @@ func (a admin) checkSample(ctx context.Context, b *Backend, create *api.CreateIn
 	scan := func(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
 		return passAuthorized(ctx, a.Server, b, (*gateway.Gateway).Scan, req)
 	}
+	query := func(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+		return passAuthorized(ctx, a.Server, b, (*gateway.Gateway).Query, req)
+	}
 	// An index may be made while its table's shards are silent. The caller then hears that they have yet to enforce it.
-	if taken, _ := a.takeSample(ctx, table, scan, create.Definition, sample.Quick); taken != nil {
+	if taken, _ := a.takeSample(ctx, table, scan, query, create.Definition, sample.Quick); taken != nil {
 		return sample.Refusal(taken)
 	}
 	return nil
@@ -94,15 +98,22 @@ func (a admin) currentTable(ctx context.Context, b *Backend, name string) (*api.
 }
 
 // takeSample charges the caller for each page until the next is read.
-func (a admin) takeSample(ctx context.Context, t *api.Table, scan sample.Scan, def *api.IndexDefinition, budget sample.Budget,
+func (a admin) takeSample(ctx context.Context, t *api.Table, scan sample.Scan, query sample.Query, def *api.IndexDefinition, budget sample.Budget,
 ) (*api.IndexSample, error) {
 	release := func() {}
 	defer func() { release() }()
-	from := sample.Source{Table: t, Now: time.Now, Scan: func(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	step := func(ctx context.Context) context.Context {
 		release()
 		ctx, release = limits.Step(ctx)
-		return scan(ctx, req)
-	}}
+		return ctx
+	}
+	from := sample.Source{
+		Table: t, Now: time.Now,
+		Scan: func(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) { return scan(step(ctx), req) },
+		Query: func(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+			return query(step(ctx), req)
+		},
+	}
 	// The size can take as long as a status does. Without it the sample is only less even.
 	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 2*statusTimeout {
 		from.Records = cmp.Or(a.tableSize(t), &tablesize.Size{}).Records

@@ -1092,7 +1092,9 @@ type Scan struct {
 	// Until it is done: the last receipt of each destination, in the order of the build's ranges.
 	Receipts []uint64 `protobuf:"varint,7,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	// The shard recorded moves before `start`, and no row had made one. Otherwise the build shares no cursor with another.
-	Unmoved       bool `protobuf:"varint,9,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
+	Unmoved bool `protobuf:"varint,9,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
+	// Unless the build is strict. From format 7 on.
+	Mistyped      *api.Mistyped `protobuf:"bytes,10,opt,name=mistyped,proto3" json:"mistyped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1190,13 @@ func (x *Scan) GetUnmoved() bool {
 		return x.Unmoved
 	}
 	return false
+}
+
+func (x *Scan) GetMistyped() *api.Mistyped {
+	if x != nil {
+		return x.Mistyped
+	}
+	return nil
 }
 
 // Timelines are the latest of a shard, oldest first. Each has the LSNs after its start, up to the start of the next.
@@ -3075,7 +3084,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
 	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +
 	"\vChangeBatch\x127\n" +
-	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\x94\x02\n" +
+	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xc9\x02\n" +
 	"\x04Scan\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x1d\n" +
 	"\x05start\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x16\n" +
@@ -3085,7 +3094,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
 	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x12\x1a\n" +
 	"\breceipts\x18\a \x03(\x04R\breceipts\x12\x18\n" +
-	"\aunmoved\x18\t \x01(\bR\aunmoved\"\xa7\x01\n" +
+	"\aunmoved\x18\t \x01(\bR\aunmoved\x123\n" +
+	"\bmistyped\x18\n" +
+	" \x01(\v2\x17.ledgerline.v1.MistypedR\bmistyped\"\xa7\x01\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
 	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12-\n" +
@@ -3296,17 +3307,18 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Mutation)(nil),          // 33: ledgerline.wire.Mutation
 	(*api.Error)(nil),         // 34: ledgerline.v1.Error
 	(*api.Unindexable)(nil),   // 35: ledgerline.v1.Unindexable
-	(*ShardEra)(nil),          // 36: ledgerline.wire.ShardEra
-	(*Ancestor)(nil),          // 37: ledgerline.wire.Ancestor
-	(*api.TimeSpan)(nil),      // 38: ledgerline.v1.TimeSpan
-	(*MoveLog)(nil),           // 39: ledgerline.wire.MoveLog
-	(*Position)(nil),          // 40: ledgerline.wire.Position
-	(*api.TrailEntry)(nil),    // 41: ledgerline.v1.TrailEntry
-	(*api.ChangeRank)(nil),    // 42: ledgerline.v1.ChangeRank
-	(*api.HashSpan)(nil),      // 43: ledgerline.v1.HashSpan
-	(*TxnResolution)(nil),     // 44: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),       // 45: ledgerline.wire.TxnDecision
-	(*TxnID)(nil),             // 46: ledgerline.wire.TxnID
+	(*api.Mistyped)(nil),      // 36: ledgerline.v1.Mistyped
+	(*ShardEra)(nil),          // 37: ledgerline.wire.ShardEra
+	(*Ancestor)(nil),          // 38: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 39: ledgerline.v1.TimeSpan
+	(*MoveLog)(nil),           // 40: ledgerline.wire.MoveLog
+	(*Position)(nil),          // 41: ledgerline.wire.Position
+	(*api.TrailEntry)(nil),    // 42: ledgerline.v1.TrailEntry
+	(*api.ChangeRank)(nil),    // 43: ledgerline.v1.ChangeRank
+	(*api.HashSpan)(nil),      // 44: ledgerline.v1.HashSpan
+	(*TxnResolution)(nil),     // 45: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),       // 46: ledgerline.wire.TxnDecision
+	(*TxnID)(nil),             // 47: ledgerline.wire.TxnID
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -3331,55 +3343,56 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	34, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
 	33, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
 	35, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	36, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
-	37, // 23: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
-	38, // 24: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	32, // 25: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	11, // 26: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	13, // 27: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	38, // 28: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	31, // 29: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
-	15, // 30: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
-	16, // 31: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
-	23, // 32: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
-	2,  // 33: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
-	39, // 34: ledgerline.wire.BaseState.moves:type_name -> ledgerline.wire.MoveLog
-	40, // 35: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
-	17, // 36: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	38, // 37: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	38, // 38: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	30, // 39: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	37, // 40: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
-	23, // 41: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
-	16, // 42: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
-	16, // 43: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
-	20, // 44: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
-	20, // 45: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	41, // 46: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
-	22, // 47: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	25, // 48: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	24, // 49: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
-	42, // 50: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
-	43, // 51: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
-	42, // 52: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
-	43, // 53: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
-	24, // 54: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
-	42, // 55: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
-	20, // 56: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	29, // 57: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	44, // 58: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	29, // 59: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	45, // 60: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	46, // 61: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	46, // 62: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 63: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 64: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	41, // 65: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	36, // 22: ledgerline.wire.Scan.mistyped:type_name -> ledgerline.v1.Mistyped
+	37, // 23: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
+	38, // 24: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	39, // 25: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	32, // 26: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	11, // 27: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	13, // 28: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	39, // 29: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	31, // 30: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
+	15, // 31: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	16, // 32: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	23, // 33: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	2,  // 34: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
+	40, // 35: ledgerline.wire.BaseState.moves:type_name -> ledgerline.wire.MoveLog
+	41, // 36: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	17, // 37: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	39, // 38: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	39, // 39: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	30, // 40: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	38, // 41: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	23, // 42: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	16, // 43: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	16, // 44: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	20, // 45: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	20, // 46: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	42, // 47: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
+	22, // 48: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	25, // 49: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	24, // 50: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
+	43, // 51: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
+	44, // 52: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
+	43, // 53: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
+	44, // 54: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 55: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	43, // 56: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 57: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 58: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	45, // 59: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 60: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	46, // 61: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	47, // 62: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	47, // 63: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 64: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 65: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	42, // 66: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

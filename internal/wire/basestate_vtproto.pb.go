@@ -410,6 +410,13 @@ func (m *Scan) CloneVT() *Scan {
 		copy(tmpContainer, rhs)
 		r.Receipts = tmpContainer
 	}
+	if rhs := m.Mistyped; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Mistyped }); ok {
+			r.Mistyped = vtpb.CloneVT()
+		} else {
+			r.Mistyped = proto.Clone(rhs).(*api.Mistyped)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1622,6 +1629,13 @@ func (this *Scan) EqualVT(that *Scan) bool {
 		return false
 	}
 	if this.Unmoved != that.Unmoved {
+		return false
+	}
+	if equal, ok := interface{}(this.Mistyped).(interface{ EqualVT(*api.Mistyped) bool }); ok {
+		if !equal.EqualVT(that.Mistyped) {
+			return false
+		}
+	} else if !proto.Equal(this.Mistyped, that.Mistyped) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3692,6 +3706,28 @@ func (m *Scan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Mistyped != nil {
+		if vtmsg, ok := interface{}(m.Mistyped).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Mistyped)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Unmoved {
 		i--
@@ -6069,6 +6105,16 @@ func (m *Scan) SizeVT() (n int) {
 	}
 	if m.Unmoved {
 		n += 2
+	}
+	if m.Mistyped != nil {
+		if size, ok := interface{}(m.Mistyped).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Mistyped)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9597,6 +9643,50 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unmoved = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mistyped", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mistyped == nil {
+				m.Mistyped = &api.Mistyped{}
+			}
+			if unmarshal, ok := interface{}(m.Mistyped).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Mistyped); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

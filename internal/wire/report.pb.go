@@ -466,7 +466,9 @@ type ScanReport struct {
 	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	Done  bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
 	// Why the build must fail. Only the first few.
-	Unindexable   []*api.Unindexable `protobuf:"bytes,4,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
+	Unindexable []*api.Unindexable `protobuf:"bytes,4,rep,name=unindexable,proto3" json:"unindexable,omitempty"`
+	// Until the build is ready.
+	Mistyped      *api.Mistyped `protobuf:"bytes,5,opt,name=mistyped,proto3" json:"mistyped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +527,13 @@ func (x *ScanReport) GetDone() bool {
 func (x *ScanReport) GetUnindexable() []*api.Unindexable {
 	if x != nil {
 		return x.Unindexable
+	}
+	return nil
+}
+
+func (x *ScanReport) GetMistyped() *api.Mistyped {
+	if x != nil {
+		return x.Mistyped
 	}
 	return nil
 }
@@ -755,13 +764,14 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x0edirty_log_full\x18+ \x01(\bR\fdirtyLogFull\x12\x16\n" +
 	"\x06sealed\x18, \x01(\bR\x06sealed\x12%\n" +
 	"\x06filled\x18- \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06filled\x12%\n" +
-	"\x0ecaptured_bytes\x182 \x01(\x04R\rcapturedBytes\"\x95\x01\n" +
+	"\x0ecaptured_bytes\x182 \x01(\x04R\rcapturedBytes\"\xca\x01\n" +
 	"\n" +
 	"ScanReport\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\x9c\x04\n" +
+	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x123\n" +
+	"\bmistyped\x18\x05 \x01(\v2\x17.ledgerline.v1.MistypedR\bmistyped\"\x9c\x04\n" +
 	"\vIndexReport\x12\x18\n" +
 	"\acovered\x18\x01 \x01(\bR\acovered\x128\n" +
 	"\n" +
@@ -806,8 +816,9 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*api.TimeSpan)(nil),    // 7: ledgerline.v1.TimeSpan
 	(*api.TakenCalls)(nil),  // 8: ledgerline.v1.TakenCalls
 	(*api.Unindexable)(nil), // 9: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 10: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 11: ledgerline.v1.Spread
+	(*api.Mistyped)(nil),    // 10: ledgerline.v1.Mistyped
+	(*api.Duplicate)(nil),   // 11: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 12: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
@@ -819,14 +830,15 @@ var file_internal_wire_report_proto_depIdxs = []int32{
 	7,  // 6: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
 	8,  // 7: ledgerline.wire.BaseReport.taken_calls:type_name -> ledgerline.v1.TakenCalls
 	9,  // 8: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	10, // 9: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	11, // 10: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	11, // 11: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 9: ledgerline.wire.ScanReport.mistyped:type_name -> ledgerline.v1.Mistyped
+	11, // 10: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	12, // 11: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	12, // 12: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

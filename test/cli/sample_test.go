@@ -40,6 +40,33 @@ func samples(s shell) {
 	s.ok(byShop+" --type at=text --skip-sample", `is ready`)
 	s.ok(byShop+" --type at=text", `is ready`) // To repeat it is to watch it.
 	s.fails("put sampled id=-2 shop=1 at=5", `must be text`)
+	s.ok("index show sampled by_shop", `RECORD OF ANOTHER TYPE.*left out 3001 such records`)
+	samplesOfARoom(s)
+}
+
+// samplesOfARoom has one partition that is larger than a sample. Its last messages, and one in the middle, are of another type.
+func samplesOfARoom(s shell) {
+	var messages strings.Builder
+	for sent := range 3000 {
+		author, topic := `"ann"`, `"tea"`
+		if sent >= 2900 {
+			author = "7"
+		} else if sent == 1500 {
+			topic = "7"
+		}
+		fmt.Fprintf(&messages, `{"room":"lobby","sent":%d,"author":%s,"topic":%s}`+"\n", sent, author, topic)
+	}
+	s.write("room.jsonl", messages.String())
+	s.ok("table create room --key room,sent --partition room --shards 2", ``)
+	s.ok("import room room.jsonl", `Imported 3,000 records`)
+	s.fails("index create room by_author --shards 1 --partition author --type author=text", `100 of \d+ sampled records do not fit`)
+
+	const byTopic = "index create room by_topic --shards 1 --partition topic --type topic=text"
+	s.fails(byTopic, `"sent":1500[^\n]*must be text`)
+	s.ok("index show room by_topic", `failed.*skip_sample`)
+	s.ok(byTopic+" --skip-sample", `is ready`)
+	s.ok("index reshard room by_topic --shards 2", ``)
+	s.ok("index show room by_topic", `shards +2.*ready.*"sent":1500.*left out 1 such record`)
 }
 
 func TestAnIndexIsMadeThoughNoSampleCanBeRead(t *testing.T) {

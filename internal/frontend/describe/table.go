@@ -141,6 +141,9 @@ type Index struct {
 	Unindexable []Unindexable `json:"unindexable,omitzero"`
 	// DuplicateCount is how many values were shared when the build failed. Duplicates has only the first few.
 	DuplicateCount uint64 `json:"duplicate_count,omitzero"`
+	// MistypedCount is how many records the last build left out for their types. Mistyped has only the first few.
+	MistypedCount uint64        `json:"mistyped_count,omitzero"`
+	Mistyped      []Unindexable `json:"mistyped,omitzero"`
 }
 
 // Spread is a value and the number of its buckets.
@@ -213,6 +216,10 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 	shown.Duplicates, shown.DuplicateCount = NewDuplicates(x.GetDuplicates()...), x.GetDuplicateCount()
 	for _, u := range x.GetUnindexable() {
 		shown.Unindexable = append(shown.Unindexable, Unindexable{u.Key, u.Reason})
+	}
+	shown.MistypedCount = x.GetMistyped().GetCount()
+	for _, u := range x.GetMistyped().GetFirst() {
+		shown.Mistyped = append(shown.Mistyped, Unindexable{u.Key, u.Reason})
 	}
 	return shown
 }

@@ -41,32 +41,40 @@ const (
 // Scan reads one page.
 type Scan func(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 
+// Query reads one page of a partition.
+type Query func(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+
 // Source is a table, and the way to read it.
 type Source struct {
 	Table *api.Table
 	// Records is about how many it has, or 0 if that is not known.
 	Records uint64
 	Scan    Scan
-	Now     func() time.Time
+	// Query is asked only if the table has partitions.
+	Query Query
+	Now   func() time.Time
 }
 
-// Take reads whole segments of the table's hashes, so that old and new records are met alike. It passes over a segment
+// Take reads whole segments of the table's hashes, so that old and new records are met alike. A segment has whole
+// partitions, so of a large one it reads only the two ends. It passes over a segment
 // that cannot be read, and fails only if it has then seen no record. The definition must have passed CheckIndex.
 func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Budget) (*api.IndexSample, error) {
-	t := &tally{table: from.Table, index: schema.NewIndex(from.Table, def), sample: &api.IndexSample{}}
+	t := &tally{table: from.Table, index: schema.NewIndex(from.Table, def), sample: &api.IndexSample{}, perEnd: max(budget.Records/4, 1)}
 	if def.Unique {
 		t.values = make([]uint64, 0, budget.ValueBytes/hashBytes)
 	}
 	shards := uint64(max(len(from.Table.Ranges), 1))
-	// A segment is a part of one shard, and is to hold half the budget, so that the first is seldom cut short.
-	perShard := min(2*from.Records/shards/budget.Records+1, schema.MaxSegments/shards)
+	// A segment is a part of one shard, and is to hold two fifths of the budget, so that two are read whole.
+	perShard := min(5*from.Records/shards/(2*budget.Records)+1, schema.MaxSegments/shards)
 	segments, deadline := uint32(shards*perShard), from.Now().Add(budget.Time)
 	spent := func() bool { return t.sample.Records >= budget.Records || from.Now().After(deadline) }
 
 	var failure error
 	var whole uint32
+	var ofWhole uint64 // the records of those segments
 	for segment := uint32(0); segment < segments && !spent(); segment++ {
-		ended, err := t.read(ctx, from, &api.ScanRequest{Table: from.Table.Name, Limit: pageRecords, Segment: segment, Segments: segments}, spent)
+		before := t.sample.Records
+		ended, err := t.read(ctx, from, &api.ScanRequest{Table: from.Table.Name, Limit: t.pageLimit(), Segment: segment, Segments: segments}, spent)
 		switch {
 		case errors.Is(err, &api.Error{Code: api.Error_UNAUTHENTICATED}): // The caller's key has ended meanwhile.
 			return nil, err
@@ -74,7 +82,7 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 			failure = err
 			segment += uint32(perShard) - 1 // on to the next shard
 		case ended:
-			whole++
+			whole, ofWhole = whole+1, ofWhole+t.sample.Records-before
 		}
 	}
 	s := t.sample
@@ -83,7 +91,7 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 	}
 	slices.Sort(t.values)
 	s.Duplicates = uint64(len(t.values) - len(slices.Compact(t.values)))
-	s.Whole, s.Even, s.TableRecords = whole == segments, whole > 0, max(from.Records, s.Records)
+	s.Whole, s.Even, s.TableRecords = whole == segments, whole > 0 && 2*ofWhole >= s.Records, max(from.Records, s.Records)
 	if s.Whole {
 		s.TableRecords = s.Records
 	}
@@ -111,13 +119,18 @@ type tally struct {
 	sample *api.IndexSample
 	// values has the hashes of a unique index's values.
 	values []uint64
+	// perEnd is how many records are read from either end of a large partition.
+	perEnd uint64
+	// last is the key of the last record, and inPartition counts those of its partition.
+	last        []byte
+	inPartition uint64
 }
 
 const hashBytes = 8
 
-// read reports whether it has come to the end of the segment.
-func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spent func() bool) (ended bool, _ error) {
-	for !spent() {
+// read reports whether it has had every record of the segment.
+func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spent func() bool) (whole bool, _ error) {
+	for whole = true; !spent(); {
 		pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, err := from.Scan(pageCtx, req)
 		cancel()
@@ -130,9 +143,15 @@ func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spe
 			}
 		}
 		if len(page.Cursor) == 0 {
-			return true, nil
+			return whole, nil
 		}
-		req.Cursor = page.Cursor
+		if req.Cursor, req.After = page.Cursor, nil; t.inPartition >= t.perEnd {
+			end, met, err := t.readBack(ctx, from, spent)
+			if err != nil {
+				return false, err
+			}
+			req.Cursor, req.After, whole, t.inPartition = nil, keys.Document(t.table.Key, end), whole && met, 0
+		}
 	}
 	return false, nil
 }
@@ -144,6 +163,7 @@ func (t *tally) add(doc record.Doc) error {
 	}
 	s := t.sample
 	s.Records++
+	t.notePlace(key)
 	if err := t.index.CheckTypes(nil, doc); err != nil {
 		s.Mistyped++
 		t.note(key, err)

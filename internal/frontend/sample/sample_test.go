@@ -80,3 +80,71 @@ func TestAnEmptyTableIsSampledWhole(t *testing.T) {
 		t.Fatalf("%v, %v", s, err)
 	}
 }
+
+// fakeRooms has rooms of so many messages, all in the last segment. The newest tenth of each is open.
+type fakeRooms struct{ rooms, each int }
+
+func (f fakeRooms) message(place int) record.Doc {
+	sent := place % f.each
+	return record.Doc{}.With("room", record.Int(int64(place/f.each))).With("sent", record.Int(int64(sent))).With("open", record.Bool(sent >= f.each/10*9))
+}
+
+func numberIn(doc record.Doc, name string) int {
+	v, _ := doc.Get(name)
+	n, _ := v.Int()
+	return int(n)
+}
+
+func (f fakeRooms) scan(_ context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
+	page := &api.ScanReply{}
+	place, _ := strconv.Atoi(string(req.Cursor))
+	if req.After != nil {
+		place = numberIn(req.After, "room")*f.each + numberIn(req.After, "sent") + 1
+	}
+	for ; req.Segment == req.Segments-1 && place < f.rooms*f.each; place++ {
+		if len(page.Records) == int(req.Limit) {
+			page.Cursor = []byte(strconv.Itoa(place))
+			break
+		}
+		page.Records = append(page.Records, f.message(place))
+	}
+	return page, nil
+}
+
+func (f fakeRooms) query(_ context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	page := &api.QueryReply{}
+	back, _ := strconv.Atoi(req.Cursor)
+	for ; back < f.each && len(page.Records) < int(req.Limit); back++ {
+		page.Records = append(page.Records, f.message((numberIn(req.Match, "room")+1)*f.each-1-back))
+	}
+	if back < f.each {
+		page.Cursor = strconv.Itoa(back)
+	}
+	return page, nil
+}
+
+func (f fakeRooms) take(t *testing.T, budget Budget) *api.IndexSample {
+	table := &api.Table{Key: []string{"room", "sent"}, PartitionFields: 1, Ranges: make([]*api.Range, 3)}
+	from := Source{Table: table, Records: uint64(f.rooms * f.each), Scan: f.scan, Query: f.query, Now: func() time.Time { return time.Time{} }}
+	s, err := Take(t.Context(), from, &api.IndexDefinition{Partition: []string{"sent"}, Where: record.Doc{}.With("open", record.Bool(true))}, budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestASampleOfALargePartitionHasItsNewestRecordsAndSaysThatItIsUneven(t *testing.T) {
+	for _, budget := range []Budget{Quick, Thorough} {
+		if s := (fakeRooms{rooms: 1, each: 150_000}).take(t, budget); s.Entries == 0 || s.Even || s.Whole || s.Records > budget.Records {
+			t.Errorf("of %d: %v", budget.Records, s)
+		}
+	}
+}
+
+func TestASampleHasEachRecordOnceWhereTheEndsOfAPartitionMeet(t *testing.T) {
+	for _, each := range []int{10, 500, 600} {
+		if s := (fakeRooms{rooms: 3, each: each}).take(t, Quick); s.Records != uint64(3*each) || s.Entries != s.Records/10 || !s.Even || !s.Whole {
+			t.Errorf("of rooms of %d: %v", each, s)
+		}
+	}
+}

@@ -81,7 +81,7 @@ const CreatedLabel = "aws:created_ms"
 // It leaves out the times that differ between the tries of an SDK for DynamoDB.
 func AlterFingerprint(req *api.AlterRequest) uint64 {
 	req = req.CloneVT()
-	req.SeenVersion, req.IfTable, req.IfTableVersion = 0, 0, 0
+	req.SeenVersion, req.IfTable, req.IfTableVersion, req.StrictBuild = 0, 0, 0, false
 	if req.Stamped {
 		req.RequestMs = 0
 		spellAsAtFormat4(req)

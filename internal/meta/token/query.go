@@ -50,7 +50,7 @@ func (d *Demand) add(t Token, view *topology.View, table *api.Table) error {
 	own := NameOf(table)
 	d.LaterTable = d.LaterTable || slices.ContainsFunc(t.Names, func(n Name) bool { return n.Follows(own) })
 	origin := view.Table(table.Id).GetOrigin()
-	if origin != nil && slices.ContainsFunc(t.Names, own.Follows) {
+	if topology.Restored(view.Table(table.Id)) && slices.ContainsFunc(t.Names, own.Follows) {
 		return beforeRestore(table)
 	}
 	for _, at := range t.Positions {

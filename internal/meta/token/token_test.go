@@ -56,3 +56,14 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyARestoredTableRefusesTheTokensOfAnEarlierOne(t *testing.T) {
+	for from, refused := range map[string]bool{topology.OfflineOrigin: false, "a backup": true} {
+		table := &api.Table{Id: 2, Name: "orders", Origin: &api.Origin{From: from}}
+		view := new(topology.View).Apply(&api.Delta{Cluster: 7, Version: 1, Tables: []*api.Table{table}})
+		old := OfWrite(view, &api.Table{Id: 1, Name: "orders"}, 9, 0, 8)
+		if _, err := DemandOf([]string{old}, view, table); (err != nil) != refused {
+			t.Errorf("a table from %s: %v", from, err)
+		}
+	}
+}

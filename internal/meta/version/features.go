@@ -137,4 +137,6 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
+	MistypedRecords Feature = Format7
 )

@@ -88,7 +88,7 @@ var guards = map[reflect.Type]*Guard{
 		Plain: `create_table drop_index pause_build resume_build spread set_replicas reshard set_expiry set_labels set_changes
 			drain_node undrain_node accept_time_ms follow_backup promote demote follow_keys set_setting
 			create_api_key revoke_api_key limit_api_key suspend_api_keys enable_api_key
-			request_id request_ms seen_version stamped if_table if_table_version skip_sample`,
+			request_id request_ms seen_version stamped if_table if_table_version skip_sample strict_build`,
 	},
 	of[api.CreateIndex](): { // as the request for a sample
 		Right: scan, table: by(func(r *api.CreateIndex) string { return r.GetName().GetTable() }),

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/base/backfill"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -46,7 +47,7 @@ func (s *backfills) Backfilled(id api.BuildID) *backfill.Build {
 	shardOf := func(e schema.Entry, stored *wire.Stored) api.ShardID {
 		return b.shardFor(e, b.widthOf(stored, valueOf(e)))
 	}
-	return &backfill.Build{Index: b.Index, Schema: b.schema, Scan: b.scan, ShardOf: shardOf}
+	return &backfill.Build{Index: b.Index, Schema: b.schema, Scan: b.scan, ShardOf: shardOf, CountsMistyped: s.leader.mayUse(version.MistypedRecords)}
 }
 
 // MayScan asks the view too. If the build has gone, so may its shards,

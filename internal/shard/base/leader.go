@@ -224,7 +224,11 @@ func (l *leader) Report(r *wire.Report) {
 	}
 	for _, s := range l.state.Scans {
 		unindexable := wire.Listed(s.Unindexable, len(l.table.GetRanges()))
-		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: unindexable})
+		report := &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: unindexable}
+		if m := s.Mistyped; m != nil && topology.Build(l.table, s.Build).GetState() == api.Index_BUILDING {
+			report.Mistyped = &api.Mistyped{Count: m.Count, First: wire.Listed(m.First, len(l.table.Ranges))}
+		}
+		r.Base.Scans = append(r.Base.Scans, report)
 	}
 }
 

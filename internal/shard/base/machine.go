@@ -204,7 +204,7 @@ func (m *machine) applyOther(data []byte) any {
 			b.scan.Rows = scanned.Rows
 			b.scan.Receipts = scanned.Receipts
 			b.scan.Done = scanned.Done
-			b.scan.Unindexable = scanned.Unindexable
+			b.scan.Unindexable, b.scan.Mistyped = scanned.Unindexable, scanned.Mistyped
 		}
 	case c.Resumption != nil:
 		m.resume(c.Resumption.CloneVT())

@@ -101,7 +101,8 @@ func sortedLabels(labels []*api.Label) []*api.Label {
 // Before data format 5 the index cannot say so, and all that shows is whether that protocol has made the table.
 func (l *leader) checkNewIndex(t *api.Table, def *api.IndexDefinition) *api.Error {
 	plain := def.PlainNames || t.NarrowNumbers && version.Lacks(l.ahead.Format, version.PlainNames)
-	if err := schema.CheckNewIndex(def); err != nil && !t.Restoring && !plain {
+	restoring := t.Restoring && topology.Restored(t)
+	if err := schema.CheckNewIndex(def); err != nil && !restoring && !plain {
 		return shard.AsError(err)
 	}
 	return nil
@@ -113,7 +114,7 @@ func (l *leader) repeatFirstIndexes(e *edit, t *api.Table, c *api.CreateTable) *
 		if x := topology.IndexNamed(t, first.Name.Index); x.GetFailure() != "" && !t.Dropping {
 			again := first.CloneVT()
 			again.Name.Table = t.Name
-			if err := l.createIndex(e, again); err != nil {
+			if err := l.createIndex(e, again, false); err != nil {
 				*e = *l.edit()
 				return err
 			}
@@ -136,8 +137,9 @@ func failedFirstIndex(t *api.Table, c *api.CreateTable) *api.Error {
 }
 
 func (l *leader) checkNewIndexes(c *api.CreateTable) (err *api.Error) {
+	t := &api.Table{Origin: c.Origin, Restoring: c.Origin != nil, NarrowNumbers: c.NarrowNumbers}
 	for _, first := range c.Indexes {
-		err = cmp.Or(err, l.checkNewIndex(&api.Table{Restoring: c.Origin != nil, NarrowNumbers: c.NarrowNumbers}, first.Definition))
+		err = cmp.Or(err, l.checkNewIndex(t, first.Definition))
 	}
 	return err
 }

@@ -92,7 +92,7 @@ func (l *leader) tendShadow(e *edit, t *api.Table, shadow *api.Index) {
 		l.beginBuilding(e, t, shadow)
 	case shadow.State == api.Index_BUILDING:
 		if covered {
-			l.setState(e, t, shadow, api.Index_READY)
+			l.makeReady(e, t, shadow)
 		}
 	// Until it has its leases, it may hold a change that is still hidden (base/invalidate.go), and would check every row of every page.
 	case every(reports, func(r *wire.Report) bool { return r.GetIndex().GetWarm() }):

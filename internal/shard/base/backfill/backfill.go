@@ -51,6 +51,8 @@ type Build struct {
 	Scan *wire.Scan
 	// ShardOf returns where an entry of a stored record belongs. It is called off the lane.
 	ShardOf func(e schema.Entry, stored *wire.Stored) api.ShardID
+	// CountsMistyped says that the cluster's data format can hold that count.
+	CountsMistyped bool
 }
 
 // Shard is what a Backfiller needs of its leader.

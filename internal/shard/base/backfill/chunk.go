@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // A chunk is read off the lane, and then delivered to each of its builds: one part for each index shard.
@@ -170,13 +172,31 @@ func (c *chunk) readSlice(space kv.Reader) {
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
 	d.scratch = d.scratch[:0]
 	entries, unindexable := d.build.Schema.AppendEntries(make([]schema.Entry, 0, 1), &d.scratch, stored.Record, key)
-	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
-		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
+	if len(entries) == 0 {
+		d.noteLeftOut(table, key, stored.Record, unindexable)
 	}
 	for _, e := range entries {
 		full = d.gather(e, stored) || full
 	}
 	return full
+}
+
+// noteLeftOut lists a record that has no entry, if that is since it is unindexable, or of a type that the index forbids.
+func (d *delivery) noteLeftOut(table *api.Table, key []byte, doc record.Doc, unindexable error) {
+	p := d.progress
+	list := func(first *[]*api.Unindexable, why error) {
+		if len(*first) < api.MaxListed {
+			*first = append(*first, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(why).Message})
+		}
+	}
+	switch mistyped := d.build.Schema.CheckTypes(nil, doc); {
+	case unindexable != nil, mistyped != nil && d.build.Strict:
+		list(&p.Unindexable, cmp.Or(unindexable, mistyped))
+	case mistyped != nil && d.build.CountsMistyped:
+		p.Mistyped = cmp.Or(p.Mistyped, &api.Mistyped{})
+		p.Mistyped.Count++
+		list(&p.Mistyped.First, mistyped)
+	}
 }
 
 // gather copies an entry, and reports whether its part has no room for another.

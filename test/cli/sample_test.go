@@ -40,7 +40,7 @@ func samples(s shell) {
 	s.ok(byShop+" --type at=text --skip-sample", `is ready`)
 	s.ok(byShop+" --type at=text", `is ready`) // To repeat it is to watch it.
 	s.fails("put sampled id=-2 shop=1 at=5", `must be text`)
-	s.ok("index show sampled by_shop", `RECORD OF ANOTHER TYPE.*left out 3001 such records`)
+	s.ok("index show sampled by_shop", `RECORD OF ANOTHER TYPE.*left out 3,001 such records`)
 	samplesOfARoom(s)
 }
 

@@ -31,6 +31,8 @@ const (
 	Drift_UNINDEXABLE Drift_Kind = 3
 	// The kept totals of a value are not those of its entries. The drift has no key, and its entry has the partition fields.
 	Drift_WRONG_TOTALS Drift_Kind = 4
+	// The leader's memory of a value was not what is stored, and has been dropped. The drift is named as for WRONG_TOTALS.
+	Drift_WRONG_CACHE Drift_Kind = 5
 )
 
 // Enum value maps for Drift_Kind.
@@ -41,6 +43,7 @@ var (
 		2: "WRONG_FIELDS",
 		3: "UNINDEXABLE",
 		4: "WRONG_TOTALS",
+		5: "WRONG_CACHE",
 	}
 	Drift_Kind_value = map[string]int32{
 		"MISSING":      0,
@@ -48,6 +51,7 @@ var (
 		"WRONG_FIELDS": 2,
 		"UNINDEXABLE":  3,
 		"WRONG_TOTALS": 4,
+		"WRONG_CACHE":  5,
 	}
 )
 
@@ -253,6 +257,9 @@ type AlterRequest struct {
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
 	// Makes an index without first holding it against a sample of the records. It is no part of what a request id names.
 	SkipSample bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
+	// The node that takes the call sets this, unless the sample is skipped: the index's first build is then `strict`. It is
+	// no part of what a request id names either. From format 7 on.
+	StrictBuild bool `protobuf:"varint,119,opt,name=strict_build,json=strictBuild,proto3" json:"strict_build,omitempty"`
 	// Unless 0, the change is refused unless this is the standby's follower, as in Following. Nobody else may redefine its tables.
 	Follower      uint64 `protobuf:"fixed64,56,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -575,6 +582,13 @@ func (x *AlterRequest) GetIfTableVersion() uint64 {
 func (x *AlterRequest) GetSkipSample() bool {
 	if x != nil {
 		return x.SkipSample
+	}
+	return false
+}
+
+func (x *AlterRequest) GetStrictBuild() bool {
+	if x != nil {
+		return x.StrictBuild
 	}
 	return false
 }
@@ -3638,7 +3652,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xb2\r\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd5\r\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3685,7 +3699,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
 	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1f\n" +
 	"\vskip_sample\x18v \x01(\bR\n" +
-	"skipSample\x12\x1a\n" +
+	"skipSample\x12!\n" +
+	"\fstrict_build\x18w \x01(\bR\vstrictBuild\x12\x1a\n" +
 	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
 	"\x06change\"\\\n" +
 	"\fFollowBackup\x12\x14\n" +
@@ -3809,7 +3824,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05drift\x18\x02 \x03(\v2\x14.ledgerline.v1.DriftR\x05drift\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\rR\tunsettled\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12-\n" +
-	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.v1.HashSpanR\x05parts\"\x97\x02\n" +
+	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.v1.HashSpanR\x05parts\"\xa8\x02\n" +
 	"\x05Drift\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12,\n" +
 	"\vindex_shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\n" +
@@ -3817,13 +3832,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x1a\n" +
 	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"S\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"d\n" +
 	"\x04Kind\x12\v\n" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
 	"\vUNINDEXABLE\x10\x03\x12\x10\n" +
-	"\fWRONG_TOTALS\x10\x04\"\xa5\x01\n" +
+	"\fWRONG_TOTALS\x10\x04\x12\x0f\n" +
+	"\vWRONG_CACHE\x10\x05\"\xa5\x01\n" +
 	"\x0fRevocationLists\x12\x10\n" +
 	"\x03pem\x18\x01 \x01(\fR\x03pem\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x19\n" +

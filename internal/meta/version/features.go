@@ -93,8 +93,6 @@ const (
 	EarlyGrants Feature = Format6
 	// EngineReports has a heartbeat say that the storage engine is behind.
 	EngineReports Feature = Format6
-	// EntryFloors lets entries far below a busy value's head leave without a mark.
-	EntryFloors Feature = Format6
 	// ErasInBackups tells a backup how many eras each shard has had.
 	ErasInBackups Feature = Format6
 	// ExactWalks records the rows that move, so that following a cursor misses none.
@@ -134,4 +132,11 @@ const (
 )
 
 // The features of format 7.
-const ()
+const (
+	// AssumedIndexes lets the scans of a census name the index that they count for.
+	AssumedIndexes Feature = Format7
+	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
+	CacheAudits Feature = Format7
+	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
+	MistypedRecords Feature = Format7
+)

@@ -2,12 +2,12 @@
 // oldest. The cache keeps those ends in memory, for the values that were last asked for. Besides saving the
 // engine's seeks, that steps over the deleted keys of a queue once, instead of at every query.
 //
-// It promises to be exact, as long as it is told of every mutation: a scan through it visits what a scan without it would.
+// It promises to be exact, as long as each change is either applied to it or makes it forget: a scan through it
+// visits what a scan without it would.
 package topn
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -66,7 +66,7 @@ func (c *Cache) Apply(change *wire.Mutation) {
 		return
 	}
 	if change.SortAt == 0 { // A repair's delete does not say where its value ends.
-		*c = *New(c.limit, c.uncached)
+		c.Forget()
 		return
 	}
 	value := change.Key[:change.SortAt]
@@ -88,6 +88,13 @@ func (c *Cache) Apply(change *wire.Mutation) {
 		c.grow(grown)
 	} else if grown > 0 {
 		delete(c.old, string(value))
+	}
+}
+
+// Forget empties the cache.
+func (c *Cache) Forget() {
+	if len(c.young)+len(c.old) > 0 {
+		c.young, c.old, c.youngBytes = map[string]*ends{}, nil, 0
 	}
 }
 
@@ -208,21 +215,4 @@ func (c *Cache) Prefetch(p *schema.Plan) func(kv.Reader) {
 	}
 	// The scan goes on for its spare rows, and about as many more may be hidden by changes that are not yet applied.
 	return state.PrefetchScan(lo, hi, p.Descending, rows+2*spareRows)
-}
-
-// FromEnd returns the key of a value's nth entry from its last, if the cache has that. It returns nil too if the value is read
-// from its other end. The key is good until the next change.
-func (c *Cache) FromEnd(value []byte, n int) []byte {
-	both := cmp.Or(c.young[string(value)], c.old[string(value)])
-	if both == nil || both[0] != nil || both[1] == nil || len(both[1].rows) < n {
-		return nil
-	}
-	t := both[1]
-	return t.key(t.rows[len(t.rows)-n])
-}
-
-// KeepEnd has the cache take a value's last n entries, as a query for them would.
-func (c *Cache) KeepEnd(value []byte, n int) {
-	p := &schema.Plan{Value: value, Lo: value, Hi: keys.PrefixEnd(value), Descending: true, Limit: n}
-	c.Scan(p, p.Lo, p.Hi, func(state.Entry) bool { n--; return n > 0 })
 }

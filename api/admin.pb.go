@@ -257,6 +257,9 @@ type AlterRequest struct {
 	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
 	// Makes an index without first holding it against a sample of the records. It is no part of what a request id names.
 	SkipSample bool `protobuf:"varint,118,opt,name=skip_sample,json=skipSample,proto3" json:"skip_sample,omitempty"`
+	// The node that takes the call sets this, unless the sample is skipped: the index's first build is then `strict`. It is
+	// no part of what a request id names either. From format 7 on.
+	StrictBuild bool `protobuf:"varint,119,opt,name=strict_build,json=strictBuild,proto3" json:"strict_build,omitempty"`
 	// Unless 0, the change is refused unless this is the standby's follower, as in Following. Nobody else may redefine its tables.
 	Follower      uint64 `protobuf:"fixed64,56,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -579,6 +582,13 @@ func (x *AlterRequest) GetIfTableVersion() uint64 {
 func (x *AlterRequest) GetSkipSample() bool {
 	if x != nil {
 		return x.SkipSample
+	}
+	return false
+}
+
+func (x *AlterRequest) GetStrictBuild() bool {
+	if x != nil {
+		return x.StrictBuild
 	}
 	return false
 }
@@ -2949,7 +2959,9 @@ type NodeStatus struct {
 	Detours        []NodeID        `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	OtherHistories *OtherHistories `protobuf:"bytes,31,opt,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
 	// Unless empty, why its marker would not outlast its process. A crash then counts as a reboot.
-	NoMarker      string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	NoMarker string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	// Random, and new at each start of the node. It is 0 while the node or the catalog is down, or the catalog's leader runs 0.2.0.
+	Run           uint64 `protobuf:"fixed64,7,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3059,6 +3071,13 @@ func (x *NodeStatus) GetNoMarker() string {
 		return x.NoMarker
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 // OtherHistories is what a node keeps of histories that the cluster has left, and whom it has met with another.
@@ -3642,7 +3661,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"key_hashes\x18\x04 \x01(\bR\tkeyHashes\"5\n" +
 	"\vLimitAPIKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xb2\r\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xd5\r\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -3689,7 +3708,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
 	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersion\x12\x1f\n" +
 	"\vskip_sample\x18v \x01(\bR\n" +
-	"skipSample\x12\x1a\n" +
+	"skipSample\x12!\n" +
+	"\fstrict_build\x18w \x01(\bR\vstrictBuild\x12\x1a\n" +
 	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
 	"\x06change\"\\\n" +
 	"\fFollowBackup\x12\x14\n" +
@@ -3877,7 +3897,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x11 \x03(\v2\x16.ledgerline.v1.SettingR\bsettings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
-	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
+	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xc1\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -3891,7 +3911,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adetours\x18< \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\adetours\x12F\n" +
 	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\x12\x1c\n" +
-	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\"w\n" +
+	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\x12\x10\n" +
+	"\x03run\x18\a \x01(\x06R\x03run\"w\n" +
 	"\x0eOtherHistories\x12\x1b\n" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +

@@ -72,6 +72,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	r.IfTable = m.IfTable
 	r.IfTableVersion = m.IfTableVersion
 	r.SkipSample = m.SkipSample
+	r.StrictBuild = m.StrictBuild
 	r.Follower = m.Follower
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
@@ -1089,6 +1090,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Damage = m.Damage.CloneVT()
 	r.OtherHistories = m.OtherHistories.CloneVT()
 	r.NoMarker = m.NoMarker
+	r.Run = m.Run
 	if rhs := m.Detours; rhs != nil {
 		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1401,6 +1403,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		return false
 	}
 	if this.SkipSample != that.SkipSample {
+		return false
+	}
+	if this.StrictBuild != that.StrictBuild {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3140,6 +3145,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.Rejoining != that.Rejoining {
 		return false
 	}
+	if this.Run != that.Run {
+		return false
+	}
 	if !this.Disk.EqualVT(that.Disk) {
 		return false
 	}
@@ -3626,6 +3634,18 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.StrictBuild {
+		i--
+		if m.StrictBuild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.SkipSample {
 		i--
@@ -6267,6 +6287,12 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Rejoining != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rejoining))
 		i--
@@ -6952,6 +6978,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfTableVersion))
 	}
 	if m.SkipSample {
+		n += 3
+	}
+	if m.StrictBuild {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8074,6 +8103,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Rejoining != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rejoining))
+	}
+	if m.Run != 0 {
+		n += 9
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -9667,6 +9699,26 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipSample = bool(v != 0)
+		case 119:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrictBuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StrictBuild = bool(v != 0)
 		case 312:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetSetting", wireType)
@@ -14989,6 +15041,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

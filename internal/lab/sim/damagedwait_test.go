@@ -1,21 +1,36 @@
 package sim
 
 import (
-	"strings"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
-// In the first schedule two logs of a shard are damaged together, during a move. In the second, one of the catalog's five replicas
-// is on an old disk, and is damaged again as a partner reboots. Each shard then waits for an operator, and no listed case excuses that.
+// One log loses entries that the third replica lacks too, as the second machine reboots. In truth that disk is current, but it may be
+// an old copy that has forgotten them as well. journal/bugs/bug-damaged-replica-waits.md has two schedules that came to this.
 func TestAShardWithADamagedReplicaRejoinsUnaided(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2900213, 2900301} {
-		err := Run(seed, Trace{}).Err
-		if err != nil && !strings.Contains(err.Error(), "waits to rejoin") {
-			t.Fatalf("seed %d: %v", seed, err)
+	waitsAfter := func(reboot bool) error {
+		w, id := worldWithOneShard(t, 3)
+		damaged := w.truths[id].leader().machine
+		damaged.crash(false)
+		names := logNames(damaged.disk)
+		content := readFile(damaged.disk.files, names[len(names)-1])
+		writeFile(damaged.disk.files, names[len(names)-1], content[:w.usedOffset(content)/2])
+		syncDir(damaged.disk.files, "log")
+		partner := w.othersThan(damaged)[0]
+		partner.crash(reboot)
+		partner.boot()
+		damaged.boot()
+		if w.sleep(10 * time.Second); !w.leadsAndAnswers(id, w.machines...) {
+			return errors.New("all three run, and the shard does not serve")
 		}
-		xfail.Known(t, "a wait for a damaged replica", err)
+		return nil
 	}
+	if err := waitsAfter(false); err != nil {
+		t.Fatalf("beside a restart: %v", err)
+	}
+	xfail.Known(t, "a wait for a damaged replica", waitsAfter(true))
 }

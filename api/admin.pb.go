@@ -842,8 +842,10 @@ type Promote struct {
 	DemotedUs int64 `protobuf:"varint,2,opt,name=demoted_us,json=demotedUs,proto3" json:"demoted_us,omitempty"`
 	// It may have only a part of a cut.
 	AcceptPartialCut bool `protobuf:"varint,3,opt,name=accept_partial_cut,json=acceptPartialCut,proto3" json:"accept_partial_cut,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest stamp of any write that the other cluster has decided, if the caller knows it. 0 says that there is none.
+	LastStampMs   *int64 `protobuf:"varint,4,opt,name=last_stamp_ms,json=lastStampMs,proto3,oneof" json:"last_stamp_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promote) Reset() {
@@ -897,13 +899,22 @@ func (x *Promote) GetAcceptPartialCut() bool {
 	return false
 }
 
+func (x *Promote) GetLastStampMs() int64 {
+	if x != nil && x.LastStampMs != nil {
+		return *x.LastStampMs
+	}
+	return 0
+}
+
 // Demote stops all writes, or notes that a backup has all that came before.
 type Demote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Role's present epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in Demotion.
-	SavedAt       string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	SavedAt string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	// Without that: one for the Demotion's places.
+	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,10 +963,19 @@ func (x *Demote) GetSavedAt() string {
 	return ""
 }
 
+func (x *Demote) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
 // FollowKeys gives a standby the API keys of its backup, in place of those that came from there earlier. It needs `follower`.
 type FollowKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The first 8 bytes of the hash of each key that the backup has. Those that are not among `keys` stay as they are.
+	Kept          []byte `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1013,13 @@ func (*FollowKeys) Descriptor() ([]byte, []int) {
 func (x *FollowKeys) GetKeys() []*APIKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *FollowKeys) GetKept() []byte {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -3714,18 +3741,22 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06change\"\\\n" +
 	"\fFollowBackup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
-	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"l\n" +
+	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"\xa7\x01\n" +
 	"\aPromote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"demoted_us\x18\x02 \x01(\x03R\tdemotedUs\x12,\n" +
-	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\"9\n" +
+	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\x12'\n" +
+	"\rlast_stamp_ms\x18\x04 \x01(\x03H\x00R\vlastStampMs\x88\x01\x01B\x10\n" +
+	"\x0e_last_stamp_ms\"O\n" +
 	"\x06Demote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\"7\n" +
+	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\x12\x14\n" +
+	"\x05place\x18\x03 \x01(\tR\x05place\"K\n" +
 	"\n" +
 	"FollowKeys\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\"\xed\x03\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\fR\x04kept\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
@@ -4195,6 +4226,7 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_EnableApiKey)(nil),
 		(*AlterRequest_SetSetting)(nil),
 	}
+	file_api_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}

@@ -348,6 +348,10 @@ func (m *Promote) CloneVT() *Promote {
 	r.Epoch = m.Epoch
 	r.DemotedUs = m.DemotedUs
 	r.AcceptPartialCut = m.AcceptPartialCut
+	if rhs := m.LastStampMs; rhs != nil {
+		tmpVal := *rhs
+		r.LastStampMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +370,7 @@ func (m *Demote) CloneVT() *Demote {
 	r := new(Demote)
 	r.Epoch = m.Epoch
 	r.SavedAt = m.SavedAt
+	r.Place = m.Place
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -388,6 +393,11 @@ func (m *FollowKeys) CloneVT() *FollowKeys {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.Kept; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Kept = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2049,6 +2059,9 @@ func (this *Promote) EqualVT(that *Promote) bool {
 	if this.AcceptPartialCut != that.AcceptPartialCut {
 		return false
 	}
+	if p, q := this.LastStampMs, that.LastStampMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2069,6 +2082,9 @@ func (this *Demote) EqualVT(that *Demote) bool {
 		return false
 	}
 	if this.SavedAt != that.SavedAt {
+		return false
+	}
+	if this.Place != that.Place {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2103,6 +2119,9 @@ func (this *FollowKeys) EqualVT(that *FollowKeys) bool {
 				return false
 			}
 		}
+	}
+	if string(this.Kept) != string(that.Kept) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4278,6 +4297,11 @@ func (m *Promote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastStampMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastStampMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AcceptPartialCut {
 		i--
 		if m.AcceptPartialCut {
@@ -4331,6 +4355,13 @@ func (m *Demote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Place) > 0 {
+		i -= len(m.Place)
+		copy(dAtA[i:], m.Place)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Place)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.SavedAt) > 0 {
 		i -= len(m.SavedAt)
 		copy(dAtA[i:], m.SavedAt)
@@ -4375,6 +4406,13 @@ func (m *FollowKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Kept) > 0 {
+		i -= len(m.Kept)
+		copy(dAtA[i:], m.Kept)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Kept)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -7315,6 +7353,9 @@ func (m *Promote) SizeVT() (n int) {
 	if m.AcceptPartialCut {
 		n += 2
 	}
+	if m.LastStampMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LastStampMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7329,6 +7370,10 @@ func (m *Demote) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	l = len(m.SavedAt)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Place)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7347,6 +7392,10 @@ func (m *FollowKeys) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Kept)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9975,6 +10024,26 @@ func (m *Promote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptPartialCut = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStampMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastStampMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10081,6 +10150,42 @@ func (m *Demote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SavedAt = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Place", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Place = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10165,6 +10270,37 @@ func (m *FollowKeys) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kept = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -444,6 +444,8 @@ func (m *Role) CloneVT() *Role {
 	r.Following = m.Following.CloneVT()
 	r.Demotion = m.Demotion.CloneVT()
 	r.Promotion = m.Promotion.CloneVT()
+	r.CalledOff = m.CalledOff
+	r.PromotedUs = m.PromotedUs
 	if rhs := m.Revoked; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -472,6 +474,8 @@ func (m *Following) CloneVT() *Following {
 	r.Promoting = m.Promoting
 	r.ApplyingUs = m.ApplyingUs
 	r.WholeInEra = m.WholeInEra
+	r.ChecksEras = m.ChecksEras
+	r.Shards = m.Shards
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([]*ReachedCut, len(rhs))
 		for k, v := range rhs {
@@ -497,6 +501,7 @@ func (m *ReachedCut) CloneVT() *ReachedCut {
 	r := new(ReachedCut)
 	r.CutUs = m.CutUs
 	r.ReachedUs = m.ReachedUs
+	r.AheadUs = m.AheadUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -515,6 +520,11 @@ func (m *Demotion) CloneVT() *Demotion {
 	r := new(Demotion)
 	r.SinceUs = m.SinceUs
 	r.SavedAt = m.SavedAt
+	if rhs := m.Places; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Places = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1903,6 +1913,12 @@ func (this *Role) EqualVT(that *Role) bool {
 			return false
 		}
 	}
+	if this.CalledOff != that.CalledOff {
+		return false
+	}
+	if this.PromotedUs != that.PromotedUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1957,6 +1973,12 @@ func (this *Following) EqualVT(that *Following) bool {
 	if this.WholeInEra != that.WholeInEra {
 		return false
 	}
+	if this.ChecksEras != that.ChecksEras {
+		return false
+	}
+	if this.Shards != that.Shards {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1977,6 +1999,9 @@ func (this *ReachedCut) EqualVT(that *ReachedCut) bool {
 		return false
 	}
 	if this.ReachedUs != that.ReachedUs {
+		return false
+	}
+	if this.AheadUs != that.AheadUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2000,6 +2025,15 @@ func (this *Demotion) EqualVT(that *Demotion) bool {
 	}
 	if this.SavedAt != that.SavedAt {
 		return false
+	}
+	if len(this.Places) != len(that.Places) {
+		return false
+	}
+	for i, vx := range this.Places {
+		vy := that.Places[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4243,6 +4277,21 @@ func (m *Role) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PromotedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedUs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CalledOff {
+		i--
+		if m.CalledOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Revoked) > 0 {
 		for iNdEx := len(m.Revoked) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -4319,6 +4368,21 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ChecksEras {
+		i--
+		if m.ChecksEras {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.WholeInEra != 0 {
 		i -= 8
@@ -4411,6 +4475,11 @@ func (m *ReachedCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AheadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ReachedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedUs))
 		i--
@@ -4453,6 +4522,15 @@ func (m *Demotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Places) > 0 {
+		for iNdEx := len(m.Places) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Places[iNdEx])
+			copy(dAtA[i:], m.Places[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Places[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.SavedAt) > 0 {
 		i -= len(m.SavedAt)
@@ -6701,6 +6779,12 @@ func (m *Role) SizeVT() (n int) {
 	if len(m.Revoked) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Revoked)*8)) + len(m.Revoked)*8
 	}
+	if m.CalledOff {
+		n += 2
+	}
+	if m.PromotedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PromotedUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6739,6 +6823,12 @@ func (m *Following) SizeVT() (n int) {
 	if m.WholeInEra != 0 {
 		n += 9
 	}
+	if m.ChecksEras {
+		n += 2
+	}
+	if m.Shards != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6754,6 +6844,9 @@ func (m *ReachedCut) SizeVT() (n int) {
 	}
 	if m.ReachedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedUs))
+	}
+	if m.AheadUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6771,6 +6864,12 @@ func (m *Demotion) SizeVT() (n int) {
 	l = len(m.SavedAt)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Places) > 0 {
+		for _, s := range m.Places {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10853,6 +10952,45 @@ func (m *Role) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Revoked", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CalledOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CalledOff = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedUs", wireType)
+			}
+			m.PromotedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11053,6 +11191,45 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WholeInEra = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksEras", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksEras = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+			}
+			m.Shards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11138,6 +11315,25 @@ func (m *ReachedCut) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReachedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AheadUs", wireType)
+			}
+			m.AheadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AheadUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11247,6 +11443,42 @@ func (m *Demotion) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.SavedAt = stringValue
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Places", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Places = append(m.Places, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1070,7 +1070,11 @@ type StandbyStep struct {
 	CutUs      int64  `protobuf:"varint,2,opt,name=cut_us,json=cutUs,proto3" json:"cut_us,omitempty"`
 	ApplyingUs int64  `protobuf:"varint,3,opt,name=applying_us,json=applyingUs,proto3" json:"applying_us,omitempty"`
 	// With a cut: for each table, a token that covers all that it has. The answer to a step without either time has the last ones.
-	Tokens        []string `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []string `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The cut that the tokens are of, or 0 before the first. With this they may come without a cut.
+	TokensOfUs *int64 `protobuf:"varint,5,opt,name=tokens_of_us,json=tokensOfUs,proto3,oneof" json:"tokens_of_us,omitempty"`
+	// With a cut: as in ReachedCut.
+	AheadUs       int64 `protobuf:"varint,6,opt,name=ahead_us,json=aheadUs,proto3" json:"ahead_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1137,20 @@ func (x *StandbyStep) GetTokens() []string {
 	return nil
 }
 
+func (x *StandbyStep) GetTokensOfUs() int64 {
+	if x != nil && x.TokensOfUs != nil {
+		return *x.TokensOfUs
+	}
+	return 0
+}
+
+func (x *StandbyStep) GetAheadUs() int64 {
+	if x != nil {
+		return x.AheadUs
+	}
+	return 0
+}
+
 // LoadRequest gives records to a table that does not serve yet. A key that has one already keeps it. From format 6 on
 // the answer is a WriteReply, with the load's token and the shard's latest version. A request without records only asks for that.
 type LoadRequest struct {
@@ -1143,7 +1161,9 @@ type LoadRequest struct {
 	// A record that has this version or an earlier one is replaced after all.
 	ReplacesThrough LSN `protobuf:"varint,3,opt,name=replaces_through,json=replacesThrough,proto3" json:"replaces_through,omitempty"`
 	// Without records: the request is INVALID if the shard has lost the load of one of these.
-	Tokens        []string `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []string `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// With those: the number that a standby's follower gives its writes. It says that the tokens cover all that the table must have.
+	Follower      uint64 `protobuf:"fixed64,5,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1224,13 @@ func (x *LoadRequest) GetTokens() []string {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *LoadRequest) GetFollower() uint64 {
+	if x != nil {
+		return x.Follower
+	}
+	return 0
 }
 
 var File_api_changes_proto protoreflect.FileDescriptor
@@ -1306,18 +1333,23 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x19\n" +
 	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x04R\x05owner\x124\n" +
-	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"y\n" +
+	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"\xcc\x01\n" +
 	"\vStandbyStep\x12\x1a\n" +
 	"\bfollower\x18\x01 \x01(\x06R\bfollower\x12\x15\n" +
 	"\x06cut_us\x18\x02 \x01(\x03R\x05cutUs\x12\x1f\n" +
 	"\vapplying_us\x18\x03 \x01(\x03R\n" +
 	"applyingUs\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\x96\x01\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\x12%\n" +
+	"\ftokens_of_us\x18\x05 \x01(\x03H\x00R\n" +
+	"tokensOfUs\x88\x01\x01\x12\x19\n" +
+	"\bahead_us\x18\x06 \x01(\x03R\aaheadUsB\x0f\n" +
+	"\r_tokens_of_us\"\xb2\x01\n" +
 	"\vLoadRequest\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x122\n" +
 	"\x10replaces_through\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x0freplacesThrough\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokensB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\x12\x1a\n" +
+	"\bfollower\x18\x05 \x01(\x06R\bfollowerB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_changes_proto_rawDescOnce sync.Once
@@ -1374,6 +1406,7 @@ func file_api_changes_proto_init() {
 		return
 	}
 	file_api_ids_proto_init()
+	file_api_changes_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -308,10 +308,15 @@ func (m *StandbyStep) CloneVT() *StandbyStep {
 	r.Follower = m.Follower
 	r.CutUs = m.CutUs
 	r.ApplyingUs = m.ApplyingUs
+	r.AheadUs = m.AheadUs
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Tokens = tmpContainer
+	}
+	if rhs := m.TokensOfUs; rhs != nil {
+		tmpVal := *rhs
+		r.TokensOfUs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -331,6 +336,7 @@ func (m *LoadRequest) CloneVT() *LoadRequest {
 	r := new(LoadRequest)
 	r.Table = m.Table
 	r.ReplacesThrough = m.ReplacesThrough
+	r.Follower = m.Follower
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -805,6 +811,12 @@ func (this *StandbyStep) EqualVT(that *StandbyStep) bool {
 			return false
 		}
 	}
+	if p, q := this.TokensOfUs, that.TokensOfUs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AheadUs != that.AheadUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -844,6 +856,9 @@ func (this *LoadRequest) EqualVT(that *LoadRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Follower != that.Follower {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1771,6 +1786,16 @@ func (m *StandbyStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AheadUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.TokensOfUs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TokensOfUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Tokens[iNdEx])
@@ -1828,6 +1853,12 @@ func (m *LoadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Follower != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Follower))
+		i--
+		dAtA[i] = 0x29
 	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
@@ -2236,6 +2267,12 @@ func (m *StandbyStep) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TokensOfUs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TokensOfUs))
+	}
+	if m.AheadUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2263,6 +2300,9 @@ func (m *LoadRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Follower != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4786,6 +4826,45 @@ func (m *StandbyStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tokens = append(m.Tokens, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokensOfUs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokensOfUs = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AheadUs", wireType)
+			}
+			m.AheadUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AheadUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4942,6 +5021,16 @@ func (m *LoadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tokens = append(m.Tokens, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follower", wireType)
+			}
+			m.Follower = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Follower = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -204,9 +204,9 @@ groups:
           summary: "{{ $labels.instance }} cannot write its audit log. The entries are in its own log."
           runbook: The audit log
 
-      # Only the catalog's leader shows these. A cluster that has never been backed up has no such series.
+      # Only the catalog's leader shows these. A cluster that has never been backed up has no such series. A standby cannot be backed up.
       - alert: LedgerlineBackupStale
-        expr: time() - max by (to) (ledgerline_backup_timestamp_seconds) > 26 * 3600 or (absent(ledgerline_backup_timestamp_seconds) and on() sum(ledgerline_table_rows) > 0)
+        expr: (time() - max by (to) (ledgerline_backup_timestamp_seconds) > 26 * 3600 or (absent(ledgerline_backup_timestamp_seconds) and on() sum(ledgerline_table_rows) > 0)) unless on() ledgerline_standby == 1
         for: 1h
         labels: {severity: ticket}
         annotations:

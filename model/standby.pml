@@ -2,6 +2,7 @@
  * A standby's followers (docs/standby.md). Two keys lie on a shard each. Each cut of the backup changes some of them, and
  * a record is the number of the cut that last changed it. Followers die at any step, and their writes arrive whenever they
  * like. A read must have at least the cut that the catalog names, and a promotion must leave exactly one cut, for good.
+ * With -DLOSSES a shard may go back to an older disk, and the catalog may begin an era, which its tokens must outlast.
  * Each -DNO_* removes one rule, and must fail.
  */
 #define CUTS 2
@@ -16,6 +17,9 @@ byte follower, whole, applying;    /* the catalog; the follower is 0 once it is 
 bool promoted;
 byte logged[KEYS], record[KEYS];   /* each shard's follower, and its record */
 byte sent[FOLLOWERS * KEYS];       /* each follower's write to each key that is on its way, or 0 */
+byte token[KEYS];                  /* the catalog's: each shard's record at the last whole cut */
+byte wrote[KEYS];                  /* the follower's tokens of the writes since */
+bool unchecked[KEYS];              /* the shard has begun an era since its token was last checked */
 
 active proctype primary() {
 end:
@@ -40,7 +44,7 @@ end:
        :: sent[2 * KEYS + key] -> from = 2
        fi;
 #ifndef NO_FENCE
-       if :: logged[key] == from + 1 -> record[key] = sent[from * KEYS + key] :: else fi;
+       if :: logged[key] == from + 1 -> record[key] = sent[from * KEYS + key]; wrote[key] = record[key] :: else fi;
 #else
        record[key] = sent[from * KEYS + key];
 #endif
@@ -76,7 +80,8 @@ end_writes:
 #ifndef NO_WAITING_FOR_WRITES
        !sent[(me - 1) * KEYS] && !sent[(me - 1) * KEYS + 1] &&
 #endif
-       follower == me -> whole = to; applying = 0; from = 0; to = 0
+       !unchecked[0] && !unchecked[1] && record[0] >= wrote[0] && record[1] >= wrote[1] &&
+       follower == me -> whole = to; applying = 0; from = 0; to = 0; token[0] = record[0]; token[1] = record[1]
      }
   od
 }
@@ -84,13 +89,32 @@ end_writes:
 /* This is the catalog's part of a promotion, with or without a last follower of its own. */
 active proctype promote() {
 end:
-  d_step { follower != 0 && applying == 0 -> promoted = true; follower = 0 }
+  d_step { follower != 0 && applying == 0 && record[0] >= token[0] && record[1] >= token[1] -> promoted = true; follower = 0 }
 }
 
 active proctype reader() {
 end:
   do
-  :: assert(record[0] >= AT(whole, 0) && record[1] >= AT(whole, 1))
+  :: assert((unchecked[0] || record[0] >= AT(whole, 0)) && (unchecked[1] || record[1] >= AT(whole, 1)))
   :: assert(!promoted || record[0] == AT(whole, 0) && record[1] == AT(whole, 1))
   od
 }
+
+#ifdef LOSSES
+/* A shard that fails the check stays unchecked. Its table is restored again, which is a new beginning of this model. */
+active proctype fault() {
+end:
+  atomic {
+    !promoted && applying == 0 ->
+    if :: record[0] = 0 :: skip fi;
+#ifndef NO_WAITING_FOR_THE_CHECK
+    unchecked[0] = true;
+#endif
+#ifdef NO_TOKENS_ACROSS_ERAS
+    token[0] = 0; token[1] = 0; wrote[0] = 0; wrote[1] = 0;
+#endif
+  };
+end_check:
+  d_step { record[0] >= token[0] && record[0] >= wrote[0] -> unchecked[0] = false }
+}
+#endif

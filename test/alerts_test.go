@@ -43,7 +43,7 @@ var healthyCluster = series{
 	"ledgerline_shards_unchecked": "0+0", "ledgerline_shards_weak": "0+0", "ledgerline_replicas_waiting": "0+0",
 	"ledgerline_engine_write_stalls_total": "0+0", "ledgerline_elections_total": "0+1", "ledgerline_access_refusals_total": "0+30",
 	"ledgerline_audit_unwritten_total": "0+0", `ledgerline_table_rows{table="t"}`: "5+0", expiry: "3000000+60", backedUp: "0+60",
-	"ledgerline_standby_lag_seconds": "2+0", `ledgerline_consumer_lag_seconds{table="t",consumer="c"}`: "9+0",
+	"ledgerline_standby": "0+0", "ledgerline_standby_lag_seconds": "2+0", `ledgerline_consumer_lag_seconds{table="t",consumer="c"}`: "9+0",
 }
 
 // Each trouble changes some series of that cluster. An empty one is absent.
@@ -84,6 +84,8 @@ var troubles = []struct {
 	{alert: "AuditLogFailing", changed: series{"ledgerline_audit_unwritten_total": "0+1"}},
 	{alert: "BackupStale", changed: series{`ledgerline_backup_timestamp_seconds{to="there"}`: "-100000+0"}, minutes: 70},
 	{alert: "BackupStale", changed: series{backedUp: ""}, minutes: 70},
+	{alert: "", changed: series{backedUp: "", "ledgerline_standby": "1+0"}, minutes: 70},
+	{alert: "", changed: series{backedUp: "-100000+0", "ledgerline_standby": "1+0"}, minutes: 70},
 	{alert: "StandbyBehind", changed: series{"ledgerline_standby_lag_seconds": "40+0"}},
 	{alert: "ConsumerBehind", changed: series{`ledgerline_consumer_lag_seconds{table="t",consumer="c"}`: "400+0"}},
 }

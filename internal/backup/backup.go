@@ -26,7 +26,11 @@
 //	standby.go        the follower's steps
 //	standbytables.go  making the tables, indexes and settings those of a cut
 //	standbywrites.go  making the records those of a cut
+//	standbykeys.go    making the API keys those of a cut
+//	standbylosses.go  finding out that the standby has lost writes
+//	replace.go        which tables a follower may drop
 //	switchover.go     demoting and promoting
+//	succession.go     what a manifest says of those, so that one cluster takes the writes
 package backup
 
 import (
@@ -71,6 +75,8 @@ const (
 type Options struct {
 	// Keep is how long the cluster keeps changes for a backup that is slow or has stopped.
 	Keep time.Duration
+	// Place is as in FollowOptions, for a demotion.
+	Place string
 	// Follows says that Follow will be called.
 	Follows bool
 	// Every is the time from the start of one of the cuts of Follow to the next, unless a cut takes longer.
@@ -102,6 +108,8 @@ type Backup struct {
 	keys []*api.APIKey
 	// demotedUs, unless 0, is the time of a demotion that every shard has logged.
 	demotedUs int64
+	// callOffs is the manifest's count from before that was asked for.
+	callOffs int
 
 	// mu guards these while segments are being read.
 	mu       sync.Mutex
@@ -229,7 +237,7 @@ func (b *Backup) round(ctx context.Context) error {
 	if err := b.noteForStandby(ctx, view); err != nil {
 		return err
 	}
-	b.manifest.AheadUs = b.clock.aheadUs(ctx, b.client.Status, b.manifest, cutUs)
+	b.manifest.NoteAhead(cutUs, b.clock.aheadUs(ctx, b.client.Status, b.manifest, cutUs), time.Now())
 	cutShort := b.noteCut(cutUs)
 	if err := b.manifest.Save(ctx, b.store); err != nil {
 		return err

@@ -34,7 +34,7 @@ func (b *Backup) noteForStandby(ctx context.Context, view *topology.View) error 
 	if !version.Has(view.Format, version.Standbys) {
 		return nil
 	}
-	m, role := b.manifest, view.Role()
+	m := b.manifest
 	if shown := view.APIKeys(); b.keys == nil || !slices.EqualFunc(shown, b.keys, (*api.APIKey).EqualVT) {
 		var keys []*api.APIKey
 		if err := persist(ctx, func() (err error) {
@@ -50,15 +50,7 @@ func (b *Backup) noteForStandby(ctx context.Context, view *topology.View) error 
 			m.APIKeys, b.keys = append(m.APIKeys, archive.Key{APIKey: key}), append(b.keys, hidden)
 		}
 	}
-	if sinceUs := role.GetDemotion().GetSinceUs(); sinceUs == b.demotedUs {
-		m.DemotedUs = sinceUs
-	} else if sinceUs != m.DemotedUs {
-		m.DemotedUs = 0
-	}
-	if p := role.GetPromotion(); p != nil {
-		m.Promoted = &archive.Promotion{Cluster: p.Cluster, CutUs: p.CutUs, DemotedUs: p.DemotedUs}
-	}
-	return nil
+	return b.noteRole(view.Role())
 }
 
 // wanted returns the tables that serve, and the dropped ones whose last writes the backup has yet to get.
@@ -79,6 +71,9 @@ func (b *Backup) hasEnd(t *api.Table) bool {
 func (b *Backup) followCatalog(ctx context.Context) (began bool, _ error) {
 	view, err := readPrimary(ctx, b.client)
 	if err != nil {
+		return false, err
+	}
+	if err := b.heedRole(ctx, view); err != nil {
 		return false, err
 	}
 	if due := b.dueHolds(view); len(due) > 0 {
@@ -176,7 +171,7 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 		if t := b.tables[c.TableID]; t == nil || t.Table != c.Table { // A restored catalog may use an id again.
 			if c.GoneUs == 0 {
 				c.GoneUs, c.Cursors = cutUs, nil
-				if c.ThroughUs == m.ThroughUs && c.ThroughUs != 0 {
+				if c.ThroughUs == m.ThroughUs && c.ThroughUs != 0 && c.DroppedUs == 0 {
 					cutShort = append(cutShort, c)
 				}
 			}

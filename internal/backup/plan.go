@@ -95,7 +95,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		if t.definition, err = r.definitionOf(c, t.name); err != nil {
 			return nil, err
 		}
-		if err := c.CheckDoubts(r.atUs); err != nil && !r.At.IsZero() && !r.AcceptLostWrites {
+		if err := cmp.Or(m.CheckAhead(r.atUs), c.CheckDoubts(r.atUs)); err != nil && !r.At.IsZero() && !r.AcceptLostWrites {
 			return nil, err
 		}
 		unmatched = leaveOutIndexes(t.definition, unmatched)
@@ -109,7 +109,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		case !existing.Restoring:
 			served = t.name
 			continue
-		case existing.CreatedShards != r.shardsOf(t):
+		case existing.CreatedShards != r.shardsOf(t) && r.follower == 0: // A follower may have taken over from one with other options.
 			return nil, fmt.Errorf("an earlier restore has begun table %q with %d shards; ask for as many, or drop it first",
 				t.name, existing.CreatedShards)
 		default:

@@ -61,6 +61,8 @@ type RestoreOptions struct {
 	Resuming func(at time.Time)
 	// follower, unless 0, makes the tables for a standby.
 	follower uint64
+	// loaded, unless nil, is told of each table before its records are counted. Its calls may overlap.
+	loaded func(context.Context, api.TableID) error
 }
 
 // RestoreWorkers is the default of RestoreOptions.Workers. Each mostly waits for the cluster, and holds about 20 MB.
@@ -141,7 +143,7 @@ func (r *restore) serve(ctx context.Context, targets []*target) (Restored, error
 			}
 		}
 	}
-	for _, step := range []func(context.Context, *target) error{r.checkCount, r.finish} {
+	for _, step := range []func(context.Context, *target) error{r.tellLoaded, r.checkCount, r.finish} {
 		if err := sideBySide(ctx, targets, step); err != nil {
 			return Restored{}, err
 		}
@@ -339,6 +341,17 @@ func (r *restore) awaitIndex(ctx context.Context, t *target, x *api.Index) error
 
 func besideDuplicates(table, index string) error {
 	return fmt.Errorf("index %s/%s has failed, since some records share a value; it is built again to serve beside them, and `ledgerline status` names it until they are mended", table, index)
+}
+
+func (r *restore) tellLoaded(ctx context.Context, t *target) error {
+	if r.loaded == nil {
+		return nil
+	}
+	table, err := r.find(ctx, t)
+	if err != nil || !table.Restoring {
+		return err
+	}
+	return r.loaded(ctx, table.Id)
 }
 
 // checkCount finds out whether the cluster has lost loads, by a give-up or by being rolled back to old disks. The table

@@ -48,7 +48,8 @@ type FollowOptions struct {
 	// Place is where the backup is, for `ledgerline promote` to open. Every client of the standby can read it.
 	Place string
 	// Replace allows the dropping of tables that are another backup's, or that have writes which the backup lacks.
-	Replace bool
+	// It names that one loss, as a refusal has told it.
+	Replace string
 	// These are as in RestoreOptions.
 	Shards, Workers int
 	MemoryBytes     int64
@@ -70,10 +71,13 @@ type follower struct {
 	secret, digest, proposed uint64
 	// fenced says that every shard has logged the digest, and that no write under it is in doubt.
 	fenced bool
+	// checksEras is as it last asked for in api.Following. With that it may send the other fields of data format 7 too.
+	checksEras bool
 	// keys are the API keys that it last gave the standby, unless it has yet to.
 	keys *[]archive.Key
-	// tokens is nil until its first step.
-	tokens *tableTokens
+	// hasTokens says that it has loaded the catalog's tokens.
+	tokens    *tableTokens
+	hasTokens bool
 }
 
 func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options FollowOptions) *follower {
@@ -87,7 +91,7 @@ func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options F
 	if options.Warn == nil {
 		options.Warn = func(error) {}
 	}
-	return &follower{FollowOptions: options, client: c, store: s, backup: m.ID}
+	return &follower{FollowOptions: options, client: c, store: s, backup: m.ID, tokens: newTableTokens(c)}
 }
 
 // Follow restores a backup, and then keeps up with it until the context ends or it is taken over.
@@ -115,6 +119,7 @@ func Follow(ctx context.Context, c *client.Client, s store.Store, options Follow
 	if err := f.fence(ctx, view, m); err != nil {
 		return err
 	}
+	defer f.tokens.keepChecking(ctx)()
 	return f.run(ctx)
 }
 
@@ -153,37 +158,6 @@ func (f *follower) run(ctx context.Context) error {
 		sleep(ctx, failurePause)
 	}
 	return nil
-}
-
-// mayBegin refuses to follow where that would cost writes or tables that the backup lacks.
-func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
-	following, demotion := view.Role().GetFollowing(), view.Role().GetDemotion()
-	switch {
-	case m.Cluster == view.Cluster:
-		return fmt.Errorf("%v has a backup of this very cluster; give --addr of the cluster that is to be the standby", f.store)
-	case following.GetPromoting():
-		return errors.New("this standby is being promoted; if that was interrupted, run `ledgerline promote` again")
-	case following != nil && following.Backup != m.ID && !f.Replace:
-		return fmt.Errorf("this cluster is a standby of another backup, at %q; add --replace to drop its tables and follow this one", following.Place)
-	case demotion != nil && demotion.SavedAt == "":
-		return errors.New("no backup is known to have this cluster's last writes; run `ledgerline demote` again")
-	}
-	if err := m.Complete(f.store); err != nil {
-		return err
-	}
-	if demotion != nil && !f.Replace {
-		switch from := m.Promoted; {
-		case from == nil || from.Cluster != view.Cluster:
-			return fmt.Errorf("the backup at %v is not of a cluster that took over from this one; "+
-				"to drop this one's tables all the same, which the backup at %q has, add --replace", f.store, demotion.SavedAt)
-		case from.DemotedUs != demotion.SinceUs:
-			return fmt.Errorf("the other cluster took over as of %s, and lacks any writes that this one took later; "+
-				"save them with `ledgerline backup changes --from PLACE --after %[1]s`, where PLACE is %q, and then run this again with --replace",
-				archive.Moment(from.CutUs), demotion.SavedAt)
-		}
-	}
-	_, err := f.copies(view, m)
-	return err
 }
 
 // copies returns those of the last cut, unless the cluster has a table of its own in the place of one.
@@ -228,10 +202,15 @@ func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Ma
 		f.proposed = schema.FollowerDigest(f.secret)
 	}
 	following := &api.Following{Backup: m.ID, Cluster: m.Cluster, Place: f.Place, Follower: f.proposed, Promoting: f.promoting}
+	if f.checksEras = version.Has(view.Format, version.CheckedStandbys); f.checksEras {
+		following.ChecksEras, following.Shards = true, uint32(f.Shards)
+	}
 	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})
 	if f.fenced = err == nil; f.fenced {
-		f.digest = f.proposed
+		if f.digest = f.proposed; f.checksEras {
+			f.tokens.secret.Store(f.secret)
+		}
 	}
 	return asTakeover(err)
 }
@@ -257,6 +236,16 @@ func (f *follower) note(ctx context.Context, step *api.StandbyStep) error {
 	}))
 }
 
+// noteWithTokens gives a step the tokens, which are those of the standby's last cut once the step has been taken.
+func (f *follower) noteWithTokens(ctx context.Context, step *api.StandbyStep, lastCutUs int64) error {
+	if step.Tokens = f.tokens.texts(); f.checksEras {
+		step.TokensOfUs = &lastCutUs
+	} else {
+		step.AheadUs = 0
+	}
+	return f.note(ctx, step)
+}
+
 // step takes the standby to a manifest's last cut.
 func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	view, err := readCatalog(ctx, f.client)
@@ -266,18 +255,17 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	if f.takenOver(view) {
 		return ErrTakenOver
 	}
-	if !f.fenced {
+	if !f.fenced || !f.checksEras && version.Has(view.Format, version.CheckedStandbys) {
 		if err := f.fence(ctx, view, m); err != nil {
 			return err
 		}
 		return f.step(ctx, m)
 	}
-	if f.tokens == nil {
-		tokens, err := loadTokens(ctx, f.client, f.digest)
-		if err != nil {
+	if !f.hasTokens {
+		if err := f.tokens.load(ctx, view); err != nil {
 			return err
 		}
-		f.tokens = tokens
+		f.hasTokens = true
 	}
 	following := view.Role().Following
 	fromUs := topology.LastCutUs(following)
@@ -295,6 +283,9 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	}
 	// An old cut is applied again if a table has lost writes, or an index has failed.
 	moves := m.ThroughUs > fromUs || topology.MayHavePartOfACut(view) || f.needsMending(view)
+	if following.WholeInEra != view.History().CatalogEra() { // After a power cut the shards wait for their checks.
+		f.tokens.distrust()
+	}
 	if moves {
 		if err := f.note(ctx, &api.StandbyStep{ApplyingUs: m.ThroughUs}); err != nil {
 			return err
@@ -304,16 +295,23 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	if err != nil {
 		return asTakeover(err)
 	}
+	f.tokens.keepOnly(tables)
 	stops, err := f.stops(ctx, tables, m.ThroughUs)
 	if err != nil {
 		return err
+	}
+	if fromUs == 0 && len(tables) > 0 {
+		// An interrupted restore has left tables of an earlier moment. They serve no get before a first cut, and a handover needs gets.
+		if first := slices.MinFunc(tables, func(a, b followed) int { return cmp.Compare(a.fromUs, b.fromUs) }); first.fromUs < stops[0] {
+			stops = slices.Insert(stops, 0, first.fromUs)
+		}
 	}
 	for _, toUs := range stops {
 		if err := f.advanceAll(ctx, tables, toUs, m.ThroughUs); err != nil {
 			return asTakeover(err)
 		}
 		if moves {
-			if err := f.note(ctx, &api.StandbyStep{CutUs: toUs, Tokens: f.tokens.keep(tables)}); err != nil {
+			if err := f.noteWithTokens(ctx, &api.StandbyStep{CutUs: toUs, AheadUs: m.MayBeAheadUs(toUs)}, toUs); err != nil {
 				return err
 			}
 		}
@@ -327,25 +325,8 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 
 func (f *follower) needsMending(view *topology.View) bool {
 	return slices.ContainsFunc(view.Tables(), func(t *api.Table) bool {
-		return t.Standby != nil && (f.tokens.lost(t.Id) || slices.ContainsFunc(t.Indexes, hasFailed))
+		return t.Standby != nil && (f.tokens.loss(t) != nil || slices.ContainsFunc(t.Indexes, hasFailed))
 	})
 }
 
 func hasFailed(x *api.Index) bool { return x.State == api.Index_FAILED }
-
-func (f *follower) followKeys(ctx context.Context, m *archive.Manifest) error {
-	if f.keys != nil && slices.EqualFunc(*f.keys, m.APIKeys, archive.Key.Equal) {
-		return nil
-	}
-	keys := &api.FollowKeys{}
-	for _, key := range m.APIKeys {
-		keys.Keys = append(keys.Keys, key.APIKey)
-	}
-	f.keys = nil
-	if err := f.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_FollowKeys{FollowKeys: keys}}); err != nil {
-		f.fenced = false // It may yet arrive, after a later one.
-		return err
-	}
-	f.keys = &m.APIKeys
-	return nil
-}

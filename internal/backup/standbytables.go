@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,10 @@ func (f *follower) matchTables(ctx context.Context, view *topology.View, m *arch
 	if len(strays) == 0 && len(tables) == len(copies) && !slices.ContainsFunc(tables, followed.GetRestoring) {
 		return tables, nil
 	}
+	// Meanwhile the standby does not say of any table that there is none.
+	if err := f.note(ctx, &api.StandbyStep{ApplyingUs: m.ThroughUs}); err != nil {
+		return nil, err
+	}
 	for _, t := range strays {
 		if err := f.dropStray(ctx, t, copies); err != nil {
 			return nil, err
@@ -55,8 +60,17 @@ func (f *follower) matchTables(ctx context.Context, view *topology.View, m *arch
 			missing[t.fromUs] = append(missing[t.fromUs], c)
 		}
 	}
+	var noting sync.Mutex
 	for _, atUs := range slices.Sorted(maps.Keys(missing)) {
-		if err := f.restore(ctx, atUs, missing[atUs]); err != nil {
+		noteToken := func(ctx context.Context, table api.TableID) error {
+			if err := f.tokens.begin(ctx, table); err != nil || !f.checksEras {
+				return err
+			}
+			noting.Lock() // A note that lacks this token must not overtake it.
+			defer noting.Unlock()
+			return f.noteWithTokens(ctx, &api.StandbyStep{ApplyingUs: m.ThroughUs}, topology.LastCutUs(view.Role().Following))
+		}
+		if err := f.restore(ctx, atUs, missing[atUs], noteToken); err != nil {
 			return nil, err
 		}
 	}
@@ -82,7 +96,7 @@ func (f *follower) pair(view *topology.View, copies []*archive.Copy) (tables []f
 		}
 		at := slices.IndexFunc(copies, func(c *archive.Copy) bool { return c.TableID == from.table && c.Table == t.Name })
 		hasServed := t.Origin.GetFollower() == 0 || t.PromotedCutMs != 0
-		if t.Dropping || hasServed || f.tokens.lost(t.Id) || from.backup != f.backup || at < 0 || !copies[at].Has(from.atUs) {
+		if t.Dropping || hasServed || f.tokens.loss(t) != nil || from.backup != f.backup || at < 0 || !copies[at].Has(from.atUs) {
 			strays = append(strays, t)
 		} else {
 			tables = append(tables, followed{t, copies[at], from.atUs})
@@ -100,10 +114,9 @@ func (f *follower) dropStray(ctx context.Context, t *api.Table, copies []*archiv
 		if err := c.Check(ctx, f.store, archive.Listing{}); err != nil {
 			return err
 		}
-		if f.tokens.lost(t.Id) {
-			f.Warn(fmt.Errorf("table %s is restored again, since %w", t.Name, errLostWrites))
-		} else if from := sourceOf(t); from.backup == f.backup && from.table == c.TableID {
-			f.Warn(fmt.Errorf("the backup no longer has the changes that table %s needs, so the table is restored again", t.Name))
+		if from := sourceOf(t); from.backup == f.backup && from.table == c.TableID && t.PromotedCutMs == 0 {
+			why := cmp.Or(f.tokens.loss(t), errors.New("the backup no longer has the changes that it needs"))
+			f.Warn(fmt.Errorf("table %s is restored again, since %w", t.Name, why))
 		}
 	}
 	return f.dropTable(ctx, t)
@@ -118,10 +131,10 @@ func (f *follower) dropTable(ctx context.Context, t *api.Table) error {
 }
 
 // restore leaves out the indexes that were still being built, since the records may not suit them.
-func (f *follower) restore(ctx context.Context, atUs int64, copies []*archive.Copy) error {
+func (f *follower) restore(ctx context.Context, atUs int64, copies []*archive.Copy, loaded func(context.Context, api.TableID) error) error {
 	options := RestoreOptions{
 		At: time.UnixMicro(atUs), Shards: f.Shards, Workers: f.Workers, MemoryBytes: f.MemoryBytes, Progress: f.Progress,
-		ResumeExpiry: true, AcceptLostWrites: true, Definitions: Earlier, follower: f.digest,
+		ResumeExpiry: true, AcceptLostWrites: true, Definitions: Earlier, follower: f.digest, loaded: loaded,
 	}
 	for _, c := range copies {
 		options.Tables = append(options.Tables, c.Table)
@@ -243,9 +256,9 @@ func (f *follower) followLayout(ctx context.Context, t followed, toUs int64) err
 
 func (f *follower) checkTokens(ctx context.Context, table api.TableID) error {
 	if f.promoting {
-		return f.tokens.check(ctx, f.client, table, 0)
+		return f.tokens.check(ctx, table, 0)
 	}
-	return f.tokens.check(ctx, f.client, table, checkTokensEvery)
+	return f.tokens.check(ctx, table, checkTokensEvery)
 }
 
 func (f *follower) alterTable(ctx context.Context, t *api.Table, req *api.AlterRequest) error {

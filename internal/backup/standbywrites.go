@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/handover"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // A standby's records change by ordinary writes, so its indexes keep their promises. The writes of one cut have no order,
@@ -33,19 +34,24 @@ var errInDoubt = errors.New("the standby has left a change in doubt")
 // built again. That takes a ring of records too large for a transaction, or an index that the other cluster was without for a while.
 func (f *follower) applyChanges(ctx context.Context, t followed, toUs int64) error {
 	waiting, receipts, err := f.writeChanges(ctx, t, toUs)
+	if err == nil && slices.ContainsFunc(waiting, refusedWrite.tooLarge) {
+		waiting, err = f.retrace(ctx, t, toUs, waiting)
+	}
 	if err == nil && len(waiting) > 0 {
-		err = f.handOver(ctx, t.Table, waiting)
+		err = f.handOver(ctx, t.Table, writesOf(waiting))
 	}
 	if err == nil { // They come last, so that the token in a result covers its record.
 		_, err = f.writeAll(ctx, receipts)
 	}
 	if errors.Is(err, client.ErrDuplicate) && !errors.Is(err, errInDoubt) { // The holder may have lost the write that gave the value up.
-		if err := f.tokens.check(ctx, f.client, t.Id, 0); err != nil {
+		if err := f.tokens.check(ctx, t.Id, 0); err != nil {
 			return err
 		}
 	}
 	refusal, _ := errors.AsType[*api.Error](err)
-	inTheWay := func(x *api.Index) bool { return refusal.Code == api.Error_INVALID || x.Definition.Unique }
+	// A promotion waits for the unique indexes, so those go last unless a duplicate shows that they are in the way.
+	unique := refusal.GetCode() == api.Error_DUPLICATE || !slices.ContainsFunc(t.Indexes, func(x *api.Index) bool { return !x.Definition.Unique })
+	inTheWay := func(x *api.Index) bool { return x.Definition.Unique == unique }
 	switch refusal.GetCode() {
 	case api.Error_INVALID, api.Error_DUPLICATE:
 		if errors.Is(err, errInDoubt) || refusal.ClusterTimeMs != 0 || !slices.ContainsFunc(t.Indexes, inTheWay) {
@@ -61,8 +67,57 @@ func (f *follower) applyChanges(ctx context.Context, t followed, toUs int64) err
 	return f.applyChanges(ctx, t, toUs)
 }
 
-// writeChanges returns the writes that a unique index has refused, and those that are to store receipts (base/receipts.go).
-func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (waiting, receipts []*api.WriteRequest, _ error) {
+// refusedWrite is one that the table's indexes do not allow as things are.
+type refusedWrite struct {
+	*api.WriteRequest
+	refusal *api.Error
+}
+
+// tooLarge is true of any write that is invalid, but that is the only kind which a follower can mend.
+func (w refusedWrite) tooLarge() bool { return w.refusal.Code == api.Error_INVALID }
+
+func writesOf(refused []refusedWrite) (writes []*api.WriteRequest) {
+	for _, w := range refused {
+		writes = append(writes, w.WriteRequest)
+	}
+	return writes
+}
+
+func (f *follower) writeOf(t followed, c *api.Change) *api.WriteRequest {
+	if len(c.Record) == 0 {
+		return &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_DELETE, Key: c.Key, Follower: f.secret}
+	}
+	return &api.WriteRequest{Table: t.Name, Fields: c.Record, Follower: f.secret}
+}
+
+// retrace takes some records through each of their changes, since one write may change only so many bytes of entries, and the
+// other cluster may have got there by several. It then makes the writes again, and returns those that still wait for a unique value.
+func (f *follower) retrace(ctx context.Context, t followed, toUs int64, refused []refusedWrite) ([]refusedWrite, error) {
+	large := map[string]bool{}
+	for _, w := range refused {
+		if key, err := schema.WriteKey(t.Table, w.WriteRequest); err == nil && w.tooLarge() {
+			large[string(key)] = true
+		}
+	}
+	err := eachChange(ctx, f.store, t.copy, t.fromUs, func(c *api.Change) error {
+		step := f.writeOf(t, c)
+		if key, err := schema.WriteKey(t.Table, step); err != nil || c.TimeUs > toUs || !large[string(key)] {
+			return err
+		}
+		_, err := f.writeAll(ctx, []*api.WriteRequest{step}) // If this step is refused, the next may yet pass.
+		return err
+	})
+	if err == nil {
+		refused, err = f.writeAll(ctx, writesOf(refused))
+	}
+	if at := slices.IndexFunc(refused, refusedWrite.tooLarge); err == nil && at >= 0 {
+		err = refused[at].refusal
+	}
+	return refused, err
+}
+
+// writeChanges returns the writes that the indexes have refused, and those that are to store receipts (base/receipts.go).
+func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (waiting []refusedWrite, receipts []*api.WriteRequest, _ error) {
 	r, err := newReplayAfter(ctx, f.store, t.copy, t.fromUs, toUs)
 	if err != nil {
 		return nil, nil, err
@@ -81,9 +136,7 @@ func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (wa
 		}
 		writes := make([]*api.WriteRequest, len(changes))
 		for i, c := range changes {
-			if writes[i] = (&api.WriteRequest{Table: t.Name, Fields: c.Record, Follower: f.secret}); len(c.Record) == 0 {
-				writes[i].Op, writes[i].Key = api.WriteRequest_DELETE, c.Key
-			}
+			writes[i] = f.writeOf(t, c)
 		}
 		refused, err := f.writeAll(ctx, writes)
 		mu.Lock()
@@ -109,8 +162,8 @@ func doubtful(err error) error {
 	return err
 }
 
-// writeAll returns the writes that a unique index has refused.
-func (f *follower) writeAll(ctx context.Context, writes []*api.WriteRequest) (refused []*api.WriteRequest, failure error) {
+// writeAll returns the writes that the indexes have refused.
+func (f *follower) writeAll(ctx context.Context, writes []*api.WriteRequest) (refused []refusedWrite, failure error) {
 	for advanced := time.Now(); len(writes) > 0; {
 		var again []*api.WriteRequest
 		var obstacle error
@@ -119,8 +172,8 @@ func (f *follower) writeAll(ctx context.Context, writes []*api.WriteRequest) (re
 			case err == nil:
 				failure = worse(failure, f.tokens.add(result.Reply.GetToken()))
 			case err.Code == api.Error_NOT_FOUND && err.Reason == api.Error_OTHER:
-			case err.Code == api.Error_DUPLICATE:
-				refused = append(refused, writes[i])
+			case err.Code == api.Error_DUPLICATE, err.Code == api.Error_INVALID && err.ClusterTimeMs == 0 && len(writes[i].Receipt) == 0:
+				refused = append(refused, refusedWrite{writes[i], err})
 			case err.Code == api.Error_OVERLOADED, err.Code == api.Error_UNAVAILABLE, err.Code == api.Error_INDEX_NOT_READY:
 				again, obstacle = append(again, writes[i]), err
 			default:

@@ -18,16 +18,15 @@ import (
 // Demote stops a cluster's writes, and returns once a backup has all that it took. It returns that backup's last cut.
 // It may be run again after any failure, and beside a backup that follows. The place is as in FollowOptions.
 func Demote(ctx context.Context, c *client.Client, s store.Store, place string, options Options) (time.Time, error) {
+	options.Place = place
 	b, err := Open(ctx, c, s, options) // A wrong place stops no writes.
 	if err != nil {
 		return time.Time{}, err
 	}
-	demote := func(view *topology.View, savedAt string) error {
-		return alter(ctx, c, &api.AlterRequest{Change: &api.AlterRequest_Demote{Demote: &api.Demote{Epoch: view.Role().GetEpoch(), SavedAt: savedAt}}})
-	}
+	b.callOffs = b.manifest.CallOffs
 	view, err := readCatalog(ctx, c)
 	if err == nil {
-		err = demote(view, "")
+		err = demote(ctx, b, view, "")
 	}
 	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
 		return time.Time{}, err
@@ -49,7 +48,7 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, place string, 
 		err = b.Cut(ctx)
 	}
 	if err == nil {
-		err = demote(view, place)
+		err = demote(ctx, b, view, place)
 	}
 	if err != nil {
 		return unfinished(err)
@@ -63,7 +62,8 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, place string, 
 
 // PromoteOptions may be left zero, but for Open.
 type PromoteOptions struct {
-	// Its Place is the one that the standby follows, unless it is given.
+	// Its Place is the one that the standby follows, unless it is given. Its Replace lets a demoted cluster take writes
+	// again though a standby has been promoted.
 	FollowOptions
 	// Open opens that place.
 	Open func(place string) (store.Store, error)
@@ -94,13 +94,25 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 	role := view.Role()
 	promote := &api.Promote{Epoch: role.GetEpoch(), AcceptPartialCut: options.AcceptPartialCut}
 	switch following := role.GetFollowing(); {
-	case following == nil && role.GetDemotion() == nil && role.GetPromotion() == nil:
-		return Promoted{}, errors.New("this cluster is no standby; give --addr of one that `ledgerline restore --follow` has made")
-	case following == nil && role.GetDemotion() == nil: // An earlier run may not have waited for every shard.
-		promote.Epoch--
+	case following == nil && role.GetDemotion() == nil:
+		if options.Place != "" && options.Replace != "" { // Its backup was down during a trial, and would demote it yet.
+			if err := callOff(ctx, view, options); err != nil {
+				return Promoted{}, err
+			}
+			if role.GetEpoch() == 0 {
+				return describePromotion(c, view), nil
+			}
+		}
+		if role.GetEpoch() == 0 {
+			return Promoted{}, errors.New("this cluster is no standby, and takes writes already; to promote its standby, give --addr of that")
+		}
+		promote.Epoch-- // An earlier run may not have waited for every shard.
+	case following == nil && options.WithoutBackup:
 	case following == nil:
-		if err := callOff(ctx, role.Demotion, options); err != nil {
-			return Promoted{}, fmt.Errorf("%w\nThe backup still says that it has every write. If it is elsewhere, give --from; "+
+		if err := callOff(ctx, view, options); errors.Is(err, errSucceeded) {
+			return Promoted{}, err
+		} else if err != nil {
+			return Promoted{}, fmt.Errorf("%w\nThe backup may still say that it has every write. If it is elsewhere, give --from; "+
 				"to take writes all the same, add --without-backup", err)
 		}
 	case options.WithoutBackup:
@@ -121,8 +133,22 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 	if view, err = readCatalog(ctx, c); err != nil {
 		return Promoted{}, err
 	}
+	// DynamoDB's writes of the second in which the other cluster took its last one are refused.
+	for _, t := range view.Tables() {
+		if wait := time.UnixMilli(t.NameFreedMs + 1).Sub(c.Now()); t.PromotedCutMs != 0 && wait <= time.Second {
+			sleep(ctx, wait)
+		}
+	}
+	promoted := describePromotion(c, view)
+	if role.GetDemotion() != nil { // Before data format 7 the role does not say so.
+		promoted.At, promoted.Planned = time.Time{}, false
+	}
+	return promoted, nil
+}
+
+func describePromotion(c *client.Client, view *topology.View) Promoted {
 	promoted := Promoted{Tables: []string{}}
-	if p := view.Role().GetPromotion(); p != nil && role.GetDemotion() == nil {
+	if p := view.Role().GetPromotion(); p != nil && !view.Role().CalledOff {
 		promoted.At, promoted.Planned = time.UnixMicro(p.CutUs).UTC(), p.DemotedUs != 0
 	}
 	for _, t := range view.Tables() {
@@ -133,24 +159,7 @@ func Promote(ctx context.Context, c *client.Client, options PromoteOptions) (Pro
 			promoted.TokensFrom = from.UTC()
 		}
 	}
-	return promoted, nil
-}
-
-// callOff takes a demotion out of its backup, before there are writes which that lacks. No further cut may be coming to do so.
-func callOff(ctx context.Context, demotion *api.Demotion, options PromoteOptions) error {
-	place := cmp.Or(options.Place, demotion.SavedAt)
-	if place == "" || options.WithoutBackup {
-		return nil
-	}
-	s, err := options.Open(place)
-	for again := err == nil; again; again = errors.Is(err, store.ErrChanged) && ctx.Err() == nil {
-		var m *archive.Manifest
-		if m, err = archive.Load(ctx, s); err == nil && m.DemotedUs == demotion.SinceUs {
-			m.DemotedUs = 0
-			err = m.Save(ctx, s)
-		}
-	}
-	return err
+	return promoted
 }
 
 // checkWhole is for a standby whose backup cannot be read.
@@ -162,15 +171,15 @@ func checkWhole(ctx context.Context, c *client.Client, view *topology.View) erro
 	if topology.MayHavePartOfACut(view) {
 		return errors.New("the standby has had a power cut or a restore since its last cut, and may have a part of a later one")
 	}
-	tokens, err := loadTokens(ctx, c, following.Follower)
-	if err != nil {
+	tokens := newTableTokens(c)
+	if err := tokens.load(ctx, view); err != nil {
 		return err
 	}
 	for _, t := range view.Tables() {
 		if t.Standby == nil || t.Dropping {
 			continue
 		}
-		if err := tokens.check(ctx, c, t.Id, 0); err != nil {
+		if err := tokens.check(ctx, t.Id, 0); err != nil {
 			return fmt.Errorf("table %s: %w", t.Name, err)
 		}
 		for _, x := range t.Indexes {
@@ -194,11 +203,14 @@ func catchUp(ctx context.Context, c *client.Client, view *topology.View, options
 	if err == nil && m.ID != following.Backup {
 		err = fmt.Errorf("%v: %w", s, errOtherBackup)
 	}
-	if err != nil {
+	if errors.Is(err, archive.ErrEncrypted) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w\nIf the backup is elsewhere, give --from. If it is lost, --without-backup goes on from the cut that the standby has", err)
 	}
 	f := newFollower(c, s, m, options.FollowOptions)
-	f.promoting = true
+	f.promoting, f.Shards = true, cmp.Or(f.Shards, int(following.Shards))
+	defer f.tokens.keepChecking(ctx)()
 	for tries := 0; ; tries++ {
 		if err = f.fence(ctx, view, m); !errors.Is(err, ErrTakenOver) || tries == maxRestarts {
 			break
@@ -213,7 +225,7 @@ func catchUp(ctx context.Context, c *client.Client, view *topology.View, options
 		if promote, err = f.lastStep(ctx); err == nil {
 			return promote, nil
 		}
-		if !errors.Is(err, ErrTakenOver) && ctx.Err() == nil && tries < maxPromoteRetries {
+		if !errors.Is(err, ErrTakenOver) && !errors.Is(err, errCalledOff) && ctx.Err() == nil && tries < maxPromoteRetries {
 			f.Warn(fmt.Errorf("%w; trying again", err))
 			err = nil
 		}
@@ -224,6 +236,9 @@ func catchUp(ctx context.Context, c *client.Client, view *topology.View, options
 	if view, failure := readCatalog(ctx, c); failure == nil && !f.takenOver(view) {
 		f.promoting = false
 		_ = f.fence(ctx, view, m) // Otherwise that says what to do.
+	}
+	if errors.Is(err, errCalledOff) {
+		return nil, fmt.Errorf("the standby is not promoted, since in the other cluster %w\nRun `ledgerline restore --follow` again", err)
 	}
 	return nil, fmt.Errorf("the standby is not promoted, and follows no more: %w\nRun this again, or `ledgerline restore --follow`", err)
 }
@@ -266,5 +281,19 @@ func (f *follower) lastStep(ctx context.Context) (*api.Promote, error) {
 			return nil, err
 		}
 	}
-	return &api.Promote{Epoch: view.Role().Epoch, DemotedUs: m.DemotedUs}, nil
+	if len(tables) != len(copies) {
+		return nil, errors.New("a table of the standby has lost writes or been dropped since it got the last cut")
+	}
+	var lastStampMs int64
+	for _, t := range tables { // The builds may have taken long.
+		if err := f.checkTokens(ctx, t.Id); err != nil {
+			return nil, fmt.Errorf("table %s: %w", t.Name, err)
+		}
+		lastStampMs = max(lastStampMs, t.copy.LastStampMs)
+	}
+	promote := &api.Promote{Epoch: view.Role().Epoch, DemotedUs: m.DemotedUs}
+	if f.checksEras {
+		promote.LastStampMs = &lastStampMs
+	}
+	return promote, f.succeed(ctx, view, m)
 }

@@ -63,6 +63,9 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		options.Progress = func(records int64) { bar.Set(records, total) }
 		options.Warn = warnTo(r.notes)
 		options.Follows = *follow
+		if options.Place, err = lastingPlace(flags.Lookup("to").Value.String()); err != nil {
+			return fmt.Errorf("--to: %w", err)
+		}
 		b, err := backup.Open(ctx, r.Client, place, options)
 		if err != nil {
 			return err

@@ -44,10 +44,10 @@ With --follow it then keeps up with the backup, and the tables refuse writes unt
 	// --accept-lost-writes reaches the moments between two cuts with a loss in between. It is off since such a moment may lack acknowledged
 	// writes. Turn it on if neither cut will do. See journal/bugs/bug-backup-misses-records-after-a-set-back.md.
 	flags.BoolVar(&options.AcceptLostWrites, "accept-lost-writes", false,
-		"restore --at a moment whose last writes the cluster may have lost before the backup read them")
+		"restore --at a moment that may lack writes, since the cluster has lost them or its clocks had been ahead")
 	flags.StringSliceVar(&options.WithoutIndexes, "without-index", nil, "do not build these indexes, each named as TABLE/INDEX")
 	follow := flags.Bool("follow", false, "make the cluster a standby, and keep it up with the backup until Ctrl-C")
-	replace := flags.Bool("replace", false, "with --follow, drop the tables of a demoted cluster, or of another backup's standby")
+	replace := replaceFlag(cmd, "with --follow, drop the tables of a demoted cluster, or of another backup's standby")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		place, err := openPlace()
 		if err != nil {
@@ -79,7 +79,7 @@ With --follow it then keeps up with the backup, and the tables refuse writes unt
 			}
 			return r.follow(ctx, place, following, clearBar)
 		}
-		if *replace {
+		if *replace != "" {
 			return errors.New("--replace needs --follow")
 		}
 		restored, err := backup.Restore(ctx, r.Client, place, options)

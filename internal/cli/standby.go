@@ -31,6 +31,14 @@ func lastingPlace(place string) (string, error) {
 	return filepath.Abs(place)
 }
 
+// replaceFlag adds --replace=ID, which consents to the one loss that a refusal has named. It is off since it gives up writes
+// or tables. Give it once those are saved, or not wanted. See journal/features/switchover.md.
+func replaceFlag(cmd *cobra.Command, usage string) *string {
+	id := cmd.Flags().String("replace", "", usage+"; without the `ID`, the command says what would be lost, and names that")
+	cmd.Flags().Lookup("replace").NoOptDefVal = "ID"
+	return id
+}
+
 // follow is `restore --follow`.
 func (r *remote) follow(ctx context.Context, place store.Store, options backup.FollowOptions, clearBar func()) error {
 	began := false
@@ -58,7 +66,8 @@ func promoteCommand() *cobra.Command {
 		Use:   "promote",
 		Short: "Let a standby take writes, from its backup's last cut on",
 		Long: `Takes over from "restore --follow", brings the tables to the backup's last cut, and lets them take writes.
-After "ledgerline demote" in the other cluster, nothing is lost. Otherwise that cluster must be kept from its clients.
+After "ledgerline demote" in the other cluster, nothing is lost. Otherwise keep that cluster from its clients:
+it stops taking writes only once its backup has read of the promotion. That goes for a trial too.
 In a cluster that was demoted, this undoes the demotion. Run again after a crash, it goes on.`,
 		Example: "  ledgerline promote --addr standby:7100",
 		Args:    argsFrom(0, 0),
@@ -75,10 +84,13 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 	flags.BoolVar(&options.WithoutBackup, "without-backup", false, "the backup is lost: go on from the cut that the standby has")
 	flags.BoolVar(&options.AcceptPartialCut, "accept-partial-cut", false,
 		"with --without-backup, do so even if the standby has only a part of a cut, and so of some transactions")
+	replace := replaceFlag(cmd, "in the old cluster, take writes again though its standby has been promoted")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) (err error) {
-		switch {
+		switch options.Replace = *replace; {
 		case options.AcceptPartialCut && !options.WithoutBackup:
 			return errors.New("--accept-partial-cut needs --without-backup")
+		case options.WithoutBackup && options.Replace != "":
+			return errors.New("give either --replace or --without-backup")
 		case options.WithoutBackup && from.Changed:
 			return errors.New("give either --from or --without-backup")
 		}
@@ -101,7 +113,7 @@ In a cluster that was demoted, this undoes the demotion. Run again after a crash
 				r.say("Promoted with every write of the other cluster up to its demotion, as of %s. Taking writes: %s.", moment(promoted.At), list(promoted.Tables))
 			default:
 				r.say("Promoted as of %s. Taking writes: %s.", moment(promoted.At), list(promoted.Tables))
-				r.say("The other cluster was not demoted, and any later writes are only there. Keep it from its clients, and demote it when you can.")
+				r.say("The other cluster is not known to have been demoted, and any later writes are only there. Keep it from its clients, and demote it when you can.")
 			}
 			if !promoted.TokensFrom.IsZero() {
 				r.say("Some tables refuse DynamoDB's transactions until %s, since the tokens of earlier ones have not come along.", moment(promoted.TokensFrom))

@@ -98,6 +98,8 @@ type BaseCommand struct {
 	Resumption *Resumption `protobuf:"bytes,20,opt,name=resumption,proto3" json:"resumption,omitempty"`
 	// Every index shard is known to have no lost change, or to answer nothing from one.
 	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
+	// As in BaseState.
+	CheckedEra uint64 `protobuf:"fixed64,57,opt,name=checked_era,json=checkedEra,proto3" json:"checked_era,omitempty"`
 	// What a child has pulled from one of its parents.
 	Fill    *Pulled     `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
 	Advance *Advance    `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
@@ -204,6 +206,13 @@ func (x *BaseCommand) GetReconciled() bool {
 		return x.Reconciled
 	}
 	return false
+}
+
+func (x *BaseCommand) GetCheckedEra() uint64 {
+	if x != nil {
+		return x.CheckedEra
+	}
+	return 0
 }
 
 func (x *BaseCommand) GetFill() *Pulled {
@@ -1341,11 +1350,13 @@ func (x *Epoch) GetSpans() []*api.TimeSpan {
 }
 
 type BaseState struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Lsn      api.LSN                `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
-	Resolved *Attempt               `protobuf:"bytes,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	Rows     uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	Scans    []*Scan                `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last era in which a standby's follower has found that the shard lacks none of its writes.
+	CheckedEra uint64   `protobuf:"fixed64,570,opt,name=checked_era,json=checkedEra,proto3" json:"checked_era,omitempty"`
+	Lsn        api.LSN  `protobuf:"varint,1,opt,name=lsn,proto3" json:"lsn,omitempty"`
+	Resolved   *Attempt `protobuf:"bytes,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Rows       uint64   `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Scans      []*Scan  `protobuf:"bytes,4,rep,name=scans,proto3" json:"scans,omitempty"`
 	// The change log holds the changes in (trimmed, lsn], and these bytes of all that were logged.
 	Trimmed  api.LSN `protobuf:"varint,5,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	LogStart uint64  `protobuf:"varint,6,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
@@ -1426,6 +1437,13 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BaseState) GetCheckedEra() uint64 {
+	if x != nil {
+		return x.CheckedEra
+	}
+	return 0
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -2982,7 +3000,7 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\x9a\x05\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xbb\x05\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2996,7 +3014,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"resumption\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x15 \x01(\bR\n" +
-	"reconciled\x12+\n" +
+	"reconciled\x12\x1f\n" +
+	"\vchecked_era\x189 \x01(\x06R\n" +
+	"checkedEra\x12+\n" +
 	"\x04fill\x18* \x01(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
 	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
 	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\x12.\n" +
@@ -3106,8 +3126,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xf8\b\n" +
-	"\tBaseState\x12\x19\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x9a\t\n" +
+	"\tBaseState\x12 \n" +
+	"\vchecked_era\x18\xba\x04 \x01(\x06R\n" +
+	"checkedEra\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12+\n" +

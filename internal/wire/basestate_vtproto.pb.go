@@ -33,6 +33,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Revealed = m.Revealed
 	r.Resumption = m.Resumption.CloneVT()
 	r.Reconciled = m.Reconciled
+	r.CheckedEra = m.CheckedEra
 	r.Fill = m.Fill.CloneVT()
 	r.Advance = m.Advance.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -503,6 +504,7 @@ func (m *BaseState) CloneVT() *BaseState {
 		return (*BaseState)(nil)
 	}
 	r := new(BaseState)
+	r.CheckedEra = m.CheckedEra
 	r.Lsn = m.Lsn
 	r.Resolved = m.Resolved.CloneVT()
 	r.Rows = m.Rows
@@ -1139,6 +1141,9 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
+		return false
+	}
+	if this.CheckedEra != that.CheckedEra {
 		return false
 	}
 	if !this.Lapses.EqualVT(that.Lapses) {
@@ -1929,6 +1934,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.TrailLeftBehindMs != that.TrailLeftBehindMs {
 		return false
 	}
+	if this.CheckedEra != that.CheckedEra {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2716,6 +2724,14 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xaa
+	}
+	if m.CheckedEra != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedEra))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.Load != nil {
 		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
@@ -4014,6 +4030,14 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckedEra != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedEra))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.TrailLeftBehindMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailLeftBehindMs))
@@ -5728,6 +5752,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CheckedEra != 0 {
+		n += 10
+	}
 	if m.Lapses != nil {
 		l = m.Lapses.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6303,6 +6330,9 @@ func (m *BaseState) SizeVT() (n int) {
 	}
 	if m.TrailLeftBehindMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailLeftBehindMs))
+	}
+	if m.CheckedEra != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7287,6 +7317,16 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 57:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedEra", wireType)
+			}
+			m.CheckedEra = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedEra = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 165:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lapses", wireType)
@@ -10863,6 +10903,16 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 570:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedEra", wireType)
+			}
+			m.CheckedEra = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedEra = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

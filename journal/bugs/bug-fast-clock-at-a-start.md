@@ -14,4 +14,4 @@
 
 **Cost.** Only tables with a feed or a hold pay. After a start or a pause, their writes wait for a tick and a round trip. That is 2 s if most clocks are silent or differ but a peer knows the time, and 4 to 7 s if none does. Below format 5 they wait for the catalog. These follow from the constants, and were not measured.
 
-**Left.** If every running node has just started and no majority agrees, the clocks that are up decide, since nothing else can. A shard whose time is already ahead stays so, and nothing reports that.
+**Left.** If every running node has just started and no majority agrees, the clocks that are up decide, since nothing else can. A shard whose time is already ahead stays so, which [a backup now notes](restore-at-a-true-moment-lacks-writes.md).

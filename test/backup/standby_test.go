@@ -205,7 +205,7 @@ func TestAStandbyReportsItsLagAndRefusesWhatNeedsThePresent(t *testing.T) {
 	if text, _ := s.post(get, "", `{"key": {"id": 1}}`); strings.Contains(text, "lag_ms") {
 		t.Errorf("after the promotion a get gave %s", text)
 	}
-	s.refused(backup.Follow(ctx, s.Client, p.place, backup.FollowOptions{Replace: true}), "takes writes")
+	s.refused(backup.Follow(ctx, s.Client, p.place, backup.FollowOptions{Replace: "1"}), "takes writes")
 }
 
 func TestAStandbyFollowsChangesOfSchema(t *testing.T) {
@@ -454,12 +454,12 @@ func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
 	p.catchUp()
 	p.check(stop())
 	step := &api.StandbyStep{Follower: s.view().Role().Following.Follower}
-	tokens, err := s.StepStandby(ctx, step)
+	noted, err := s.StepStandby(ctx, step)
 	p.check(err)
 
 	t.Log("The shards go back, and the catalog is as if it came from a later copy.")
 	putBack()
-	step.CutUs, step.Tokens = p.backup.Manifest().ThroughUs, tokens
+	step.CutUs, step.Tokens, step.TokensOfUs = p.backup.Manifest().ThroughUs, noted.Tokens, noted.TokensOfUs
 	eventually(t, "the catalog is up", func() bool {
 		_, err := s.StepStandby(ctx, step)
 		return err == nil

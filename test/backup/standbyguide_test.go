@@ -154,12 +154,12 @@ func TestTheShopMovesToTheStandbyAndBackByTheGuide(t *testing.T) {
 		for i := range g.east.cluster.Nodes() {
 			g.east.check(g.east.cluster.Restart(i))
 		}
-		g.start(11).says("run `ledgerline demote` there first")
+		g.start(11, "ID=1").says("run `ledgerline demote` there first")
 		g.start(4).succeeds("has all that it took")
-		g.start(7).says("backup changes --from PLACE --after " + moment)
+		refusal := g.start(7).says("backup changes --from PLACE --after " + moment).says("--replace=").said()
 		g.start(10, "MOMENT="+moment).succeeds("")
 		checkLaterWrites(g.east, filepath.Join(g.dir, "later.jsonl"), lost)
-		follower = g.start(11).says(following)
+		follower = g.start(11, "ID="+lossNamedIn(refusal)).says(following)
 		stop = s.open(g.west, g.east)
 		g = g.reversed()
 	}

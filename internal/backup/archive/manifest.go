@@ -45,6 +45,11 @@ type Manifest struct {
 	ThroughUs int64 `json:"through_us"`
 	// AheadUs, unless 0, is how far that cut is beyond the time that the cluster had seen pass, as after a jump of its clocks.
 	AheadUs int64 `json:"ahead_us,omitempty"`
+	// Jump lies between the last two cuts from one to the next of which that has grown.
+	Jump Span `json:"jump,omitzero"`
+	// FastUs, unless 0, is how far the last cut was ahead of the true time, and Fast has the times in which cuts were (ahead.go).
+	FastUs int64  `json:"fast_us,omitempty"`
+	Fast   []Span `json:"fast,omitempty"`
 	// ReachedUs is a time that no record or change in its files has passed. The next cut is no earlier.
 	ReachedUs int64 `json:"reached_us"`
 	// Copies are in the order in which they began.
@@ -58,9 +63,15 @@ type Manifest struct {
 	Unseen []Span `json:"unseen,omitempty"`
 	// The rest is for a standby, and as of the last cut. Data format 5 has none of it.
 	APIKeys []Key `json:"api_keys,omitempty"`
+	// Stopped says that the cluster had been demoted, whether or not the cut has all its writes.
+	Stopped bool `json:"stopped,omitempty"`
 	// DemotedUs, unless 0, says that the cluster was demoted at this time, and that the cut has all its writes.
 	DemotedUs int64      `json:"demoted_us,omitempty"`
 	Promoted  *Promotion `json:"promoted,omitempty"`
+	// These two are noted by `ledgerline promote`. CallOffs counts how often it has begun to undo a demotion, and
+	// Successor is a standby that has taken over.
+	CallOffs  int        `json:"call_offs,omitempty"`
+	Successor *Successor `json:"successor,omitempty"`
 
 	// stored is the file as it was last read or written.
 	stored []byte
@@ -178,6 +189,9 @@ const maxManifestBytes = 1 << 30
 // ErrNoBackup says that a place has no manifest.
 var ErrNoBackup = errors.New("there is no backup")
 
+// ErrEncrypted says that a backup is there, and needs its key.
+var ErrEncrypted = errors.New("is encrypted; name its key with --key-file")
+
 // Load reads a backup's manifest.
 func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 	sealed, err := s.Get(ctx, manifestName, maxManifestBytes)
@@ -189,7 +203,7 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 		return nil, err
 	}
 	if store.IsEncrypted(sealed) {
-		return nil, fmt.Errorf("the backup at %v is encrypted; name its key with --key-file", s)
+		return nil, fmt.Errorf("the backup at %v %w", s, ErrEncrypted)
 	}
 	_, body, _ := bytes.Cut(bytes.TrimSuffix(sealed, []byte(sealTail)), []byte(sealMiddle))
 	if !bytes.Equal(seal(body), sealed) {

@@ -29,7 +29,7 @@ func (m *Manifest) Prune(ctx context.Context, s store.Store, atUs int64, folds [
 	m.PrunedUs = max(m.PrunedUs, atUs)
 	m.Prunes++
 	pruned := func(span Span) bool { return span.BeforeUs <= atUs }
-	m.Unseen = slices.DeleteFunc(m.Unseen, pruned)
+	m.Unseen, m.Fast = slices.DeleteFunc(m.Unseen, pruned), slices.DeleteFunc(m.Fast, pruned)
 	var kept []*Copy
 	for _, c := range m.Copies {
 		c.Doubts = slices.DeleteFunc(c.Doubts, pruned)

@@ -29,3 +29,11 @@ type Promotion struct {
 	CutUs     int64  `json:"cut_us"`
 	DemotedUs int64  `json:"demoted_us,omitempty"`
 }
+
+// Successor is a standby that has been promoted from a backup, or is about to be.
+type Successor struct {
+	Cluster uint64 `json:"cluster,string"`
+	// CutUs is the cut that it goes on from, and Epoch that of its role just before.
+	CutUs int64  `json:"cut_us"`
+	Epoch uint64 `json:"epoch"`
+}

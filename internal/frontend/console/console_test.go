@@ -198,3 +198,9 @@ func TestAWarningIsNotShownAsAllIsWell(t *testing.T) {
 	status.Problems, status.Warnings = []string{}, []string{"Over 1% of the reads on node n1 take more than 25 ms."}
 	expect(t, render(t, answering(t, status), nil), "1 warning", "reads on node n1")
 }
+
+func TestAClusterThatTakesNoWritesIsNotShownAsAllIsWell(t *testing.T) {
+	status := cluster(9)
+	status.Problems, status.Role, status.Notes = []string{}, "demoted", []string{"The backup at <b> has all that it took."}
+	expect(t, render(t, answering(t, status), nil), "Demoted: takes no writes", "The backup at &lt;b&gt; has all")
+}

@@ -13,6 +13,7 @@ type Status struct {
 	Cluster   string     `json:"cluster"`
 	CatalogUp bool       `json:"catalog_up"`
 	Format    uint32     `json:"data_format"`
+	Role      string     `json:"role,omitzero"`
 	Problems  []string   `json:"problems"`
 	Warnings  []string   `json:"warnings,omitzero"`
 	Notes     []string   `json:"notes,omitzero"`
@@ -77,10 +78,15 @@ type Shard struct {
 	Differences uint64    `json:"differences,omitzero"`
 }
 
-// NewStatus describes the cluster. It takes only names and tables from the view.
+// NewStatus describes the cluster. It takes only names, tables and the role from the view.
 func NewStatus(view *topology.View, status *api.StatusReply) Status {
 	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Format: status.Format, Problems: status.Problems, Notes: status.Notes}
 	shown.Warnings, shown.Traffic = status.Warnings, newTraffic(status.Nodes...)
+	if role := view.Role(); role.GetFollowing() != nil {
+		shown.Role = "standby"
+	} else if role.GetDemotion() != nil {
+		shown.Role = "demoted"
+	}
 	shown.Backups, shown.Consumers = newProgress(status.Progress)
 	for _, n := range status.Nodes {
 		shown.Nodes = append(shown.Nodes, newNode(n))

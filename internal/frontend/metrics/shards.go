@@ -109,6 +109,11 @@ func (s scrape) catalog(view *topology.View) {
 	for _, shard := range view.Shards() {
 		moving += len(shard.Joining)
 	}
+	following := 0.0
+	if view.Role().GetFollowing() != nil {
+		following = 1
+	}
+	s.gauge("standby", "1 if the cluster follows a backup, even during its first restore.", following, nil)
 	if lag, known := topology.StandbyLag(view.Role(), time.Now(), 0); known {
 		s.gauge("standby_lag_seconds", "How far a standby's tables are behind the cluster that takes the writes.", lag.Seconds(), nil)
 	}

@@ -473,7 +473,7 @@ func (v *visitor) get(req *api.GetRequest, done func()) {
 func (v *visitor) lookUp(match fields, done func()) {
 	req := &api.QueryRequest{Table: trials, Index: trialIndex, Match: match.Encode(), Tokens: strings.Fields(v.token)}
 	locate := func(t *api.Table) (api.ShardID, *api.Error) {
-		x, refusal := topology.ServingIndex(t, trialIndex)
+		x, refusal := v.seen.ServingIndex(t, trialIndex)
 		if refusal != nil {
 			return 0, refusal
 		}

@@ -21,10 +21,10 @@ func (v *View) ServingTable(name string) (*api.Table, *api.Error) {
 }
 
 // ServingIndex returns the build to which a query for a name goes, once it is ready.
-func ServingIndex(t *api.Table, name string) (*api.Index, *api.Error) {
+func (v *View) ServingIndex(t *api.Table, name string) (*api.Index, *api.Error) {
 	switch x := IndexNamed(t, name); {
 	case x == nil:
-		return nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", t.Name, name).Because(api.Error_NO_INDEX)
+		return nil, v.absent(api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", t.Name, name).Because(api.Error_NO_INDEX))
 	case Dropping(x):
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "index %q is being dropped; `ledgerline status` says if that has to wait", name)
 	default:

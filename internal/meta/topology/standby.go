@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -33,7 +34,8 @@ func StandbyLag(role *api.Role, now time.Time, indexLag time.Duration) (_ time.D
 	}
 	for i, cut := range slices.Backward(role.GetFollowing().GetCuts()) {
 		if i == 0 || indexLag == 0 || cut.ReachedUs <= now.Add(-indexLag).UnixMicro() {
-			return max(now.Sub(time.UnixMicro(cut.CutUs)), indexLag, 0), true
+			// Whatever the other cluster's clocks have said, it made the cut before that got here.
+			return max(now.Sub(time.UnixMicro(min(cut.CutUs-cut.AheadUs, cut.ReachedUs))), indexLag, 0), true
 		}
 	}
 	return 0, false
@@ -53,3 +55,24 @@ func NotCurrent(t *api.Table) *api.Error {
 	const text = "table %q is on a standby, which is behind the cluster that takes the writes; make consistent reads and transactional gets there"
 	return api.Errorf(api.Error_NOT_CURRENT, text, t.Name).Because(api.Error_STANDBY)
 }
+
+// absent takes the refusal of a name that the view lacks. A standby's follower drops a table or an index before it makes
+// that again, so only a standby that has a whole cut knows that the other cluster lacks the name too.
+func (v *View) absent(notFound *api.Error) *api.Error {
+	if f := v.Role().GetFollowing(); f != nil && (len(f.Cuts) == 0 || MayHavePartOfACut(v)) {
+		return api.Errorf(api.Error_UNAVAILABLE, "%s at present, but this standby is in the middle of a cut, and may be restoring that", notFound.Message)
+	}
+	return notFound
+}
+
+// WithLag adds a standby's lag to a refusal that has come from the view, if that says that something does not exist.
+func (v *View) WithLag(refusal *api.Error, now time.Time) *api.Error {
+	if lag, known := StandbyLag(v.Role(), now, 0); known && refusal.Code == api.Error_NOT_FOUND {
+		refusal = refusal.CloneVT()
+		refusal.LagMs = LagMs(lag)
+	}
+	return refusal
+}
+
+// LagMs returns a standby's lag as replies state it, which is never 0.
+func LagMs(lag time.Duration) *uint32 { return new(uint32(min(lag.Milliseconds()+1, math.MaxUint32))) }

@@ -139,6 +139,10 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.
+	CheckedStandbys Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
+	// RowsAcrossEras keeps the catalog's notes of progress, retired names and a standby's tokens when an era begins.
+	RowsAcrossEras Feature = Format7
 )

@@ -72,7 +72,7 @@ var guards = map[reflect.Type]*Guard{
 	of[api.LoadRequest](): { // The creation of its table is audited.
 		Right: admin, Rate: OneCall, Audit: Unaudited,
 		Options: []Option{{Fields: "table", used: followerRestores, Right: admin, OnAll: true, Audit: Unaudited}},
-		Plain:   "records replaces_through tokens",
+		Plain:   "records replaces_through tokens follower", // A follower proves itself as in a write.
 	},
 	of[api.AttestRequest](): {Rate: Unrated, Audit: Unaudited, Plain: "replica leader"},
 

@@ -162,13 +162,14 @@ func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(
 	}
 	for {
 		stale := d.awaitRefresh(ctx, deadline)
-		err = find(d.View())
+		view := d.View()
+		err = find(view)
 		if err == nil {
 			return nil
 		}
 		refusal := asError(err)
 		if stale == nil {
-			return refusal
+			return view.WithLag(refusal, d.TimeForIDs())
 		}
 		cause := asError(stale)
 		code := refusal.Code
@@ -203,7 +204,7 @@ func (d *Dispatcher) readyIndex(view *topology.View, tableName, name string) (*a
 	if name == "" || topology.LocalIndexNamed(table, name) != nil {
 		return nil, nil, errAtBase
 	}
-	switch index, refusal := topology.ServingIndex(table, name); {
+	switch index, refusal := view.ServingIndex(table, name); {
 	case refusal != nil:
 		return nil, nil, refusal
 	case index.State == api.Index_FAILED:

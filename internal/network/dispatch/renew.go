@@ -14,7 +14,8 @@ import (
 )
 
 // RenewToken has every shard of a table check some tokens, and returns one for all that they have now.
-func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []string) (string, error) {
+// The follower is as in api.LoadRequest, or 0.
+func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, follower uint64, tokens []string) (string, error) {
 	// An older leader would take the question for a load, and refuse that.
 	if err := d.CheckFormat(ctx, func(format uint32) *api.Error {
 		return version.Require(format, version.TableLoads, "a consistent scan, or a token for a whole table,")
@@ -31,7 +32,7 @@ func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []st
 	for i, r := range table.Ranges {
 		calls.Go(func() error {
 			k := d.newCall()
-			k.request.Load = &api.LoadRequest{Table: id, Tokens: tokens}
+			k.request.Load = &api.LoadRequest{Table: id, Tokens: tokens, Follower: follower}
 			span := &api.HashSpan{First: r.Start, Last: topology.LastHash(table.Ranges, i)}
 			reply, err := k.doAtSpan(ctx, span, func(view *topology.View) (*api.Table, error) { return undropped(view, id) })
 			if err == nil {
@@ -41,7 +42,7 @@ func (d *Dispatcher) RenewToken(ctx context.Context, id api.TableID, tokens []st
 		})
 	}
 	if err := calls.Wait(); errors.Is(err, errResharded) {
-		return d.RenewToken(ctx, id, tokens)
+		return d.RenewToken(ctx, id, follower, tokens)
 	} else if err != nil {
 		return "", err
 	}
@@ -61,7 +62,7 @@ func (d *Dispatcher) ConsistentScan(ctx context.Context, req *api.ScanRequest) (
 	}); err != nil {
 		return nil, WithCause(ctx, err)
 	}
-	present, err := d.RenewToken(ctx, table.Id, nil)
+	present, err := d.RenewToken(ctx, table.Id, 0, nil)
 	if now := d.View().TableNamed(req.Table); err != nil && now != nil && now.Id != table.Id { // The view was from before it was made again.
 		return d.ConsistentScan(ctx, req)
 	} else if err != nil {

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"math"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -48,7 +47,7 @@ func (h *Host) asStandby(id api.ShardID, req *wire.Request, respond func(*wire.R
 			return nil
 		}
 		lag, _ := topology.StandbyLag(role, now, time.Duration(*ownMs)*time.Millisecond)
-		return new(uint32(min(lag.Milliseconds()+1, math.MaxUint32)))
+		return topology.LagMs(lag)
 	}
 	return func(reply *wire.Reply) { respond(withLag(reply, add)) }, nil
 }

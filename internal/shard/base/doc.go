@@ -110,6 +110,7 @@
 // After a loss:
 //
 //	timelines.go     telling this shard's changes from any that it has lost
+//	standby.go       a standby's shard that may have lost its follower's writes
 //	eras.go          keeping the versions and tokens of lost changes from passing for others
 //	reconcile.go     holding answers back while an index may still have lost changes
 //	pendingvalues.go     what a stalled shard tells an unconfirmed unique index

@@ -51,8 +51,9 @@ func (l *leader) resumeIfRebooted() {
 		v = l.drawEra()
 		v.Vector = vector
 	}
+	l.beginningEra = v.Era != 0
 	l.propose(&wire.BaseCommand{Resumption: v}, func(any) {
-		l.resuming = false
+		l.resuming, l.beginningEra = false, false
 		l.parent.releasePulls()
 	})
 	if v.Era != 0 {

@@ -61,6 +61,8 @@ type leader struct {
 	filled func() []api.ReplicaID
 	// These say that a command is on its way through the log: a new crash vector, the aging of results, or the start of the record of moves.
 	resuming, aging, beginningMoves bool
+	// beginningEra says that this crash vector begins an era.
+	beginningEra bool
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early []*shard.Request
 
@@ -132,6 +134,9 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.table.Restoring && isClients(req):
 		req.Fail(topology.BeingRestored(l.table))
+		return
+	case l.awaitsCheck(req):
+		req.Fail(l.notChecked())
 		return
 	case l.reconciling.holds(req):
 		l.early = append(l.early, req)

@@ -71,7 +71,7 @@ func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
 			if err := l.reads.checkTokens(op.Tokens); err != nil {
 				req.Fail(shard.AsError(err))
 			} else {
-				ld.reply(req)
+				l.checkFollowersTokens(req, op, func() { ld.reply(req) })
 			}
 		})
 		return

@@ -210,6 +210,8 @@ func (m *machine) applyOther(data []byte) any {
 		m.resume(c.Resumption.CloneVT())
 	case c.Reconciled:
 		m.state.Unreconciled = false
+	case c.CheckedEra != 0:
+		m.state.CheckedEra = c.CheckedEra
 	case c.Trim != 0:
 		m.trim(c.Trim)
 	case c.Revealed != 0:

@@ -24,7 +24,7 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 	if m.table == nil || m.table.Dropping || m.table.Restoring || m.sealed || m.state.EraDue {
 		return nil
 	}
-	if m.state.Unreconciled || shard.GiveUpCount(term.Number()) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {
+	if m.state.Unreconciled || m.unchecked(term.View()) || shard.GiveUpCount(term.Number()) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {
 		return nil
 	}
 	s := &standstill{through: m.state.Lsn + termLSNs*api.LSN(term.Number()-m.state.WrittenIn) + api.LSN(len(undecided))}

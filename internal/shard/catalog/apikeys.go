@@ -40,6 +40,10 @@ func (l *leader) limitAPIKey(e *edit, limit *api.LimitAPIKey) *api.Error {
 	if key == nil {
 		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", limit.GetName())
 	}
+	if key.Followed || l.ahead.Role().GetDemotion() != nil { // The backup's rate would soon take the place of this one.
+		const text = "API key %q gets its rate from the cluster that takes the writes; set it there"
+		return api.Errorf(api.Error_INVALID, text, key.Name).Because(api.Error_STANDBY)
+	}
 	key.Rate = limit.Rate
 	e.apiKeys[key.Id] = key
 	l.term.Log().Info("API key has a new rate", "name", key.Name, "rate", key.Rate)

@@ -29,8 +29,12 @@ func (l *leader) noteRevoked(e *edit, key *api.APIKey) {
 	}
 }
 
-func (l *leader) followKeys(e *edit, keys []*api.APIKey) *api.Error {
-	wanted := map[string]*api.APIKey{}
+// maxStandbyKeys has room for the backup's keys and the standby's own, even if the other cluster has been a standby too.
+const maxStandbyKeys = 3 * maxAPIKeys
+
+// followKeys takes the fields of an api.FollowKeys.
+func (l *leader) followKeys(e *edit, keys []*api.APIKey, kept []byte) *api.Error {
+	wanted, stays := map[string]*api.APIKey{}, map[uint64]bool{}
 	for _, key := range keys {
 		if err := auth.CheckKey(key); err != nil {
 			return err
@@ -39,27 +43,32 @@ func (l *leader) followKeys(e *edit, keys []*api.APIKey) *api.Error {
 			wanted[string(key.Hash)] = key
 		}
 	}
+	for ; len(kept) >= 8; kept = kept[8:] {
+		stays[binary.BigEndian.Uint64(kept)] = true
+	}
 	names := map[string]bool{}
 	for _, had := range l.ahead.APIKeys() {
 		key := wanted[string(had.Hash)]
-		delete(wanted, string(had.Hash))
-		if key == nil && had.Followed {
+		// A key's rights never change, so one that has others under the same secret is another key.
+		remade := key != nil && (had.Expires != key.Expires || !slices.EqualFunc(had.Grants, key.Grants, (*api.Grant).EqualVT))
+		if remade || key == nil && had.Followed && !stays[hashStart(had)] {
 			e.apiKeys[had.Id] = nil
 			l.term.Log().Info("API key revoked, as in the backup", "name", had.Name)
 			continue
 		}
+		delete(wanted, string(had.Hash))
 		if names[had.Name] = true; key == nil {
 			continue
 		}
-		next, own := had.CloneVT(), had.Suspended && !had.SuspendedByBackup // Only an operator ends this cluster's own suspension.
-		next.Followed, next.Rate, next.Suspended, next.SuspendedByBackup = true, key.Rate, own || key.Suspended, !own && key.Suspended
-		if !next.EqualVT(had) {
+		next := had.CloneVT()
+		next.Followed, next.Rate = true, key.Rate
+		if followSuspension(next, had, key); !next.EqualVT(had) {
 			e.apiKeys[had.Id] = next
 		}
 	}
-	if len(names)+len(wanted) > maxAPIKeys {
+	if len(names)+len(wanted) > maxStandbyKeys {
 		*e = *l.edit()
-		return api.Errorf(api.Error_INVALID, "with the backup's API keys the standby would have over %d; revoke some", maxAPIKeys)
+		return api.Errorf(api.Error_INVALID, "with the backup's API keys the standby would have over %d; revoke some", maxStandbyKeys)
 	}
 	for _, key := range keys {
 		if wanted[string(key.Hash)] != key {
@@ -67,7 +76,8 @@ func (l *leader) followKeys(e *edit, keys []*api.APIKey) *api.Error {
 		}
 		e.last.ApiKey++
 		added := key.CloneVT()
-		added.Id, added.Followed, added.SuspendedByBackup = e.last.ApiKey, true, key.Suspended
+		added.Id, added.Followed = e.last.ApiKey, true
+		followSuspension(added, l.ahead.APIKeyHashed(key.Hash), key)
 		for n := 2; names[added.Name]; n++ {
 			added.Name = fmt.Sprintf("%.240s-%d", key.Name, n)
 		}
@@ -75,4 +85,10 @@ func (l *leader) followKeys(e *edit, keys []*api.APIKey) *api.Error {
 		l.term.Log().Info("API key created, as in the backup", "name", added.Name)
 	}
 	return nil
+}
+
+// followSuspension keeps this cluster's own suspension of the key that it had, if any, since only an operator ends that.
+func followSuspension(next, had, inBackup *api.APIKey) {
+	own := had.GetSuspended() && !had.SuspendedByBackup
+	next.Suspended, next.SuspendedByBackup = own || inBackup.Suspended, !own && inBackup.Suspended
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -23,6 +24,8 @@ const (
 	// maxCuts bounds a Following's list, which every node is sent at every cut.
 	maxCuts       = 16
 	maxPlaceBytes = 2 << 10
+	// maxPlaces bounds the backups that one demotion may be saved in.
+	maxPlaces = 8
 	// lateStandby is the lag at which status calls a standby unhealthy.
 	lateStandby = 30 * time.Second
 )
@@ -66,7 +69,7 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 			e.apiKey(key.Id).Followed = true
 		}
 	}
-	role.Epoch, role.Following, role.Demotion, role.Promotion = role.Epoch+1, next, nil, nil
+	role.Epoch, role.Following, role.Demotion, role.Promotion, role.CalledOff = role.Epoch+1, next, nil, nil, false
 	for _, t := range standbyTables(l.ahead) {
 		e.table(t.Id).Standby.Follower = next.Follower
 	}
@@ -74,21 +77,39 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 	return nil
 }
 
+// demote raises the epoch even if the cluster is demoted already. So a `promote` that has begun to call the switch off
+// cannot end that beside a later `demote`, which has the backup say again that it has every write.
 func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	role := l.ahead.Role()
+	demotion := role.GetDemotion()
+	newPlace := c.GetPlace() != "" && !slices.Contains(demotion.GetPlaces(), c.Place)
 	switch {
 	case role.GetFollowing() != nil:
 		return api.Errorf(api.Error_INVALID, "this cluster is a standby already; demote the one that takes the writes")
-	case len(c.GetSavedAt()) > maxPlaceBytes:
+	case max(len(c.GetSavedAt()), len(c.GetPlace())) > maxPlaceBytes:
 		return api.Errorf(api.Error_INVALID, "a backup's place may have at most %d bytes", maxPlaceBytes)
-	case role.GetDemotion() != nil && c.GetSavedAt() == "":
+	case newPlace && len(demotion.GetPlaces()) >= maxPlaces:
+		return api.Errorf(api.Error_INVALID, "this demotion has gone to %d places, which is the limit; give one of %q", maxPlaces, demotion.Places)
+	case demotion != nil && c.GetSavedAt() == "" && !newPlace && c.GetEpoch() != role.Epoch: // The caller asks again, since it got no answer.
 		return nil
 	case c.GetEpoch() != role.GetEpoch():
 		return roleChanged()
-	case role.GetDemotion() != nil:
+	case demotion != nil && c.GetSavedAt() != "":
 		e.role().Demotion.SavedAt = c.SavedAt
 		return nil
+	case demotion == nil:
+		if err := l.stopWrites(e); err != nil {
+			return err
+		}
 	}
+	role = e.role()
+	if role.Epoch++; newPlace {
+		role.Demotion.Places = append(role.Demotion.Places, c.Place)
+	}
+	return nil
+}
+
+func (l *leader) stopWrites(e *edit) *api.Error {
 	tables := slices.DeleteFunc(l.ahead.TablesWithDropped(), (*api.Table).GetDropping)
 	if at := slices.IndexFunc(tables, (*api.Table).GetRestoring); at >= 0 {
 		return api.Errorf(api.Error_INVALID, "no backup has table %q, since it is offline or being restored; finish that or drop it first", tables[at].Name)
@@ -96,8 +117,7 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	for _, t := range tables {
 		e.table(t.Id).Standby = &api.StandbyTable{}
 	}
-	role = e.role()
-	role.Epoch, role.Demotion = role.Epoch+1, &api.Demotion{SinceUs: l.term.ClusterTime().UnixMicro()}
+	e.role().Demotion = &api.Demotion{SinceUs: l.term.ClusterTime().UnixMicro()}
 	l.term.Log().Info("cluster demoted")
 	return nil
 }
@@ -118,6 +138,14 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 		return api.Errorf(api.Error_CONDITION_FAILED, "the standby has only a part of a cut")
 	}
 	promoted := &api.Role{Epoch: old.Epoch + 1, Promotion: old.Promotion}
+	if version.Has(l.ahead.Format, version.CheckedStandbys) {
+		promoted.CalledOff, promoted.PromotedUs = following == nil, l.term.ClusterTime().UnixMicro()
+	}
+	// A first try that was held up must not be made after a later one of its call, which the other cluster has decided.
+	lastStampMs := idtime.LastStampBy(l.term.ClusterTime())
+	if c.LastStampMs != nil {
+		lastStampMs = *c.LastStampMs
+	}
 	cutUs := max(topology.LastCutUs(following), following.GetApplyingUs())
 	if c.AcceptPartialCut { // The tables may show any write up to now, and lack its receipt.
 		cutUs = max(cutUs, l.term.ClusterTime().UnixMicro())
@@ -131,6 +159,7 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 		if following != nil { // The results by which retries are recognized are in the other cluster.
 			next.Changes, next.PromotedCutMs = t.Standby.Changes, cutUs/1000
 			next.TakenIds = idtime.Spans(next.TakenIds).Add(0, l.term.ClusterTime().UnixMilli())
+			next.NameFreedMs = max(next.NameFreedMs, lastStampMs)
 		}
 		next.Standby = nil
 	}
@@ -193,6 +222,9 @@ func (l *leader) checkRedefinition(e *edit, req *api.AlterRequest) *api.Error {
 		return nil
 	case *api.AlterRequest_DropTable: // A give-up of a whole shard asks for this. The follower then restores the table.
 		if onlyFollowed(t) && slices.ContainsFunc(t.Ranges, l.allDown) {
+			if f := l.ahead.Role().GetFollowing(); f != nil { // Until then the standby lacks a part of its cut.
+				e.role().Following.ApplyingUs = max(f.ApplyingUs, topology.LastCutUs(f))
+			}
 			return nil
 		}
 	}
@@ -222,10 +254,11 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 	e, change := l.edit(), &wire.CatalogChange{}
 	f := e.role().Following
 	if step.CutUs > topology.LastCutUs(f) {
-		f.Cuts = withCut(f.Cuts, &api.ReachedCut{CutUs: step.CutUs, ReachedUs: l.term.ClusterTime().UnixMicro()})
+		f.Cuts = withCut(f.Cuts, &api.ReachedCut{CutUs: step.CutUs, ReachedUs: l.term.ClusterTime().UnixMicro(), AheadUs: step.AheadUs})
 	}
-	if step.CutUs != 0 && step.CutUs == topology.LastCutUs(f) { // The tokens grow with the shards, so they are in no node's view.
-		change.Standby = &api.StandbyStep{Tokens: step.Tokens}
+	// The tokens grow with the shards, so they are in no node's view.
+	if ofUs := cmp.Or(step.CutUs, step.GetTokensOfUs()); (ofUs != 0 || step.TokensOfUs != nil) && ofUs == topology.LastCutUs(f) {
+		change.Standby = &api.StandbyStep{Tokens: step.Tokens, TokensOfUs: step.TokensOfUs}
 	}
 	switch begunUs := max(topology.LastCutUs(f), f.ApplyingUs); {
 	case step.ApplyingUs >= begunUs:

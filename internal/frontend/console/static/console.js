@@ -79,12 +79,14 @@ async function refresh() {
 }
 
 function draw() {
-  $('cluster').textContent = `cluster ${cluster.cluster}`;
-  const { problems, warnings = [] } = cluster;
+  $('cluster').textContent = `cluster ${cluster.cluster}${cluster.role ? `, ${cluster.role}` : ''}`;
+  const { problems, warnings = [], notes = [], role } = cluster;
   const all = [...problems, ...warnings];
-  const tone = cluster.shards.some(s => !s.leader) ? 'bad' : all.length ? 'warn' : 'good';
+  const tone = cluster.shards.some(s => !s.leader) ? 'bad' : all.length ? 'warn' : role ? 'blue' : 'good';
   const label = problems.length ? count(problems.length, 'problem') : count(warnings.length, 'warning');
-  drawHealth(tone, all.length ? label : 'All is well', all);
+  const quiet = { standby: 'Standby: takes no writes', demoted: 'Demoted: takes no writes' }[role] ?? 'All is well';
+  drawHealth(tone, all.length ? label : quiet, all);
+  drawList('notes', notes);
   drawTiles();
   drawNodes();
   drawGroups();
@@ -94,9 +96,14 @@ function draw() {
 
 function drawHealth(tone, label, problems) {
   Object.assign($('health'), { className: `pill ${tone}`, textContent: label });
-  Object.assign($('problems'), { className: tone, hidden: !problems.length });
+  $('problems').className = tone;
+  drawList('problems', problems);
+}
+
+function drawList(id, sentences) {
+  $(id).hidden = !sentences.length;
   // Commands come in backquotes.
-  show('problems', problems.map(p => el('li', {}, p.split('`').map((part, i) => (i % 2 ? el('code', {}, part) : part)))));
+  show(id, sentences.map(p => el('li', {}, p.split('`').map((part, i) => (i % 2 ? el('code', {}, part) : part)))));
 }
 
 function drawTiles() {

@@ -476,6 +476,7 @@ func (m *Following) CloneVT() *Following {
 	r.WholeInEra = m.WholeInEra
 	r.ChecksEras = m.ChecksEras
 	r.Shards = m.Shards
+	r.CallOffs = m.CallOffs
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([]*ReachedCut, len(rhs))
 		for k, v := range rhs {
@@ -649,6 +650,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.Follower = m.Follower
 	r.FollowedTable = m.FollowedTable
 	r.LastStampMs = m.LastStampMs
+	r.WithoutReceipts = m.WithoutReceipts.CloneVT()
 	if rhs := m.Replaces; rhs != nil {
 		tmpContainer := make([]TableID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1979,6 +1981,9 @@ func (this *Following) EqualVT(that *Following) bool {
 	if this.Shards != that.Shards {
 		return false
 	}
+	if this.CallOffs != that.CallOffs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2206,6 +2211,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if this.LastStampMs != that.LastStampMs {
+		return false
+	}
+	if !this.WithoutReceipts.EqualVT(that.WithoutReceipts) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4369,6 +4377,11 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallOffs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallOffs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Shards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
 		i--
@@ -4824,6 +4837,16 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithoutReceipts != nil {
+		size, err := m.WithoutReceipts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.LastStampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
@@ -6829,6 +6852,9 @@ func (m *Following) SizeVT() (n int) {
 	if m.Shards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
 	}
+	if m.CallOffs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallOffs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6998,6 +7024,10 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.LastStampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
+	}
+	if m.WithoutReceipts != nil {
+		l = m.WithoutReceipts.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11230,6 +11260,25 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOffs", wireType)
+			}
+			m.CallOffs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOffs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12255,6 +12304,42 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutReceipts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WithoutReceipts == nil {
+				m.WithoutReceipts = &TakenCalls{}
+			}
+			if err := m.WithoutReceipts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

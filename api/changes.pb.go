@@ -313,7 +313,9 @@ type ChangesReply struct {
 	// For a backup, from format 6 on: a digest that changes whenever one of the shards may have lost writes. It is never 0.
 	Eras uint64 `protobuf:"varint,10,opt,name=eras,proto3" json:"eras,omitempty"`
 	// For a backup, from format 6 on: no stamped write that may still be repeated has a later stamp. It is 0 if there is none.
-	LastStampMs   int64 `protobuf:"varint,11,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
+	LastStampMs int64 `protobuf:"varint,11,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
+	// For a backup, at the start of a snapshot: the stamped writes that the shards had decided by then, and that may yet be repeated.
+	EarlierCalls  *TakenCalls `protobuf:"bytes,57,opt,name=earlier_calls,json=earlierCalls,proto3" json:"earlier_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *ChangesReply) GetLastStampMs() int64 {
 		return x.LastStampMs
 	}
 	return 0
+}
+
+func (x *ChangesReply) GetEarlierCalls() *TakenCalls {
+	if x != nil {
+		return x.EarlierCalls
+	}
+	return nil
 }
 
 // ChangeRank is a change's place in one order of all of a table's changes.
@@ -865,7 +874,8 @@ type ShardChangesReply struct {
 	// For a backup, from format 6 on: how many eras the shard's hashes have had, with the first.
 	Eras uint32 `protobuf:"varint,8,opt,name=eras,proto3" json:"eras,omitempty"`
 	// As in ChangesReply.
-	LastStampMs   int64 `protobuf:"varint,9,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
+	LastStampMs   int64       `protobuf:"varint,9,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
+	EarlierCalls  *TakenCalls `protobuf:"bytes,57,opt,name=earlier_calls,json=earlierCalls,proto3" json:"earlier_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +971,13 @@ func (x *ShardChangesReply) GetLastStampMs() int64 {
 		return x.LastStampMs
 	}
 	return 0
+}
+
+func (x *ShardChangesReply) GetEarlierCalls() *TakenCalls {
+	if x != nil {
+		return x.EarlierCalls
+	}
+	return nil
 }
 
 // Progress is how far a consumer or a backup has said that it is. It is only for people, and holds nothing back.
@@ -1237,7 +1254,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x88\x04\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\"\x88\x04\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -1263,7 +1280,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xe4\x02\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xa4\x03\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1277,7 +1294,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x0ein_transaction\x18\t \x01(\bR\rinTransaction\x12\x12\n" +
 	"\x04eras\x18\n" +
 	" \x01(\x04R\x04eras\x12\"\n" +
-	"\rlast_stamp_ms\x18\v \x01(\x03R\vlastStampMs\"7\n" +
+	"\rlast_stamp_ms\x18\v \x01(\x03R\vlastStampMs\x12>\n" +
+	"\rearlier_calls\x189 \x01(\v2\x19.ledgerline.v1.TakenCallsR\fearlierCalls\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -1313,7 +1331,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12\x1d\n" +
 	"\n" +
 	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xbe\x02\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xfe\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1324,7 +1342,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
 	"\x05pasts\x18\a \x03(\x04R\x05pasts\x12\x12\n" +
 	"\x04eras\x18\b \x01(\rR\x04eras\x12\"\n" +
-	"\rlast_stamp_ms\x18\t \x01(\x03R\vlastStampMs\"\xd1\x01\n" +
+	"\rlast_stamp_ms\x18\t \x01(\x03R\vlastStampMs\x12>\n" +
+	"\rearlier_calls\x189 \x01(\v2\x19.ledgerline.v1.TakenCallsR\fearlierCalls\"\xd1\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1379,25 +1398,28 @@ var file_api_changes_proto_goTypes = []any{
 	(*Progress)(nil),            // 10: ledgerline.v1.Progress
 	(*StandbyStep)(nil),         // 11: ledgerline.v1.StandbyStep
 	(*LoadRequest)(nil),         // 12: ledgerline.v1.LoadRequest
+	(*TakenCalls)(nil),          // 13: ledgerline.v1.TakenCalls
 }
 var file_api_changes_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.ChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
 	2,  // 1: ledgerline.v1.ChangesRequest.backup:type_name -> ledgerline.v1.BackupRead
 	5,  // 2: ledgerline.v1.ChangesReply.changes:type_name -> ledgerline.v1.Change
 	4,  // 3: ledgerline.v1.ChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
-	7,  // 4: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
-	4,  // 5: ledgerline.v1.FeedPosition.next:type_name -> ledgerline.v1.ChangeRank
-	6,  // 6: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
-	0,  // 7: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
-	5,  // 8: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
-	6,  // 9: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
-	4,  // 10: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
-	11, // 11: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 4: ledgerline.v1.ChangesReply.earlier_calls:type_name -> ledgerline.v1.TakenCalls
+	7,  // 5: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
+	4,  // 6: ledgerline.v1.FeedPosition.next:type_name -> ledgerline.v1.ChangeRank
+	6,  // 7: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
+	0,  // 8: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
+	5,  // 9: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
+	6,  // 10: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
+	4,  // 11: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
+	13, // 12: ledgerline.v1.ShardChangesReply.earlier_calls:type_name -> ledgerline.v1.TakenCalls
+	11, // 13: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_changes_proto_init() }
@@ -1405,6 +1427,7 @@ func file_api_changes_proto_init() {
 	if File_api_changes_proto != nil {
 		return
 	}
+	file_api_catalog_proto_init()
 	file_api_ids_proto_init()
 	file_api_changes_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

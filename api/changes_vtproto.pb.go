@@ -87,6 +87,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r.InTransaction = m.InTransaction
 	r.Eras = m.Eras
 	r.LastStampMs = m.LastStampMs
+	r.EarlierCalls = m.EarlierCalls.CloneVT()
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -254,6 +255,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 	r.Trimmed = m.Trimmed.CloneVT()
 	r.Eras = m.Eras
 	r.LastStampMs = m.LastStampMs
+	r.EarlierCalls = m.EarlierCalls.CloneVT()
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -507,6 +509,9 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 	if this.LastStampMs != that.LastStampMs {
 		return false
 	}
+	if !this.EarlierCalls.EqualVT(that.EarlierCalls) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -738,6 +743,9 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 		return false
 	}
 	if this.LastStampMs != that.LastStampMs {
+		return false
+	}
+	if !this.EarlierCalls.EqualVT(that.EarlierCalls) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1086,6 +1094,18 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierCalls != nil {
+		size, err := m.EarlierCalls.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.LastStampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
@@ -1594,6 +1614,18 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierCalls != nil {
+		size, err := m.EarlierCalls.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.LastStampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
 		i--
@@ -2015,6 +2047,10 @@ func (m *ChangesReply) SizeVT() (n int) {
 	if m.LastStampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
 	}
+	if m.EarlierCalls != nil {
+		l = m.EarlierCalls.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2207,6 +2243,10 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 	}
 	if m.LastStampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
+	}
+	if m.EarlierCalls != nil {
+		l = m.EarlierCalls.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3188,6 +3228,42 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierCalls == nil {
+				m.EarlierCalls = &TakenCalls{}
+			}
+			if err := m.EarlierCalls.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4456,6 +4532,42 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EarlierCalls == nil {
+				m.EarlierCalls = &TakenCalls{}
+			}
+			if err := m.EarlierCalls.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,7 @@
 //	standby.go        the follower's steps
 //	standbytables.go  making the tables, indexes and settings those of a cut
 //	standbywrites.go  making the records those of a cut
+//	receipts.go       knowing the transactions from just before a table was restored
 //	standbykeys.go    making the API keys those of a cut
 //	standbylosses.go  finding out that the standby has lost writes
 //	replace.go        which tables a follower may drop

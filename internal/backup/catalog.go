@@ -100,6 +100,7 @@ func (b *Backup) followCatalog(ctx context.Context) (began bool, _ error) {
 func (b *Backup) copyOf(t *api.Table) *archive.Copy {
 	m := b.manifest
 	next := &archive.Copy{Table: t.Name, TableID: t.Id, SinceUs: m.ThroughUs, Cursors: make([]string, len(t.Ranges))}
+	next.EarlierCalls = &api.TakenCalls{}
 	for _, c := range m.Copies {
 		if c.TableID == t.Id && c.Table == t.Name && c.Cursors != nil {
 			return c
@@ -186,6 +187,9 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 		m.NewTables = new(b.newTables.Count)
 	}
 	for _, t := range b.tables {
+		if t.FromUs != 0 && t.FromUs <= receiptsAfterUs(cutUs) {
+			t.EarlierCalls = nil
+		}
 		t.NoteEras(t.erasBefore, t.eras(), cutUs)
 		if !topology.Dropped(t.listed) {
 			t.Extend(cutUs, t.definitions)

@@ -52,7 +52,7 @@ func Changes(ctx context.Context, s store.Store, afterUs int64, emit func(table 
 				return err
 			}
 		}
-		if err := eachChange(ctx, s, c, max(afterUs, c.FromUs), withKey); err != nil {
+		if err := eachChange(ctx, s, c, max(afterUs, c.FromUs), c.ThroughUs, withKey); err != nil {
 			return err
 		}
 	}
@@ -86,18 +86,21 @@ func eachRecord(ctx context.Context, s store.Store, c *archive.Copy, emit func(*
 }
 
 // eachChange relies on the order of the files, in which each segment's changes are as they were read.
-func eachChange(ctx context.Context, s store.Store, c *archive.Copy, afterUs int64, emit func(*api.Change) error) error {
+func eachChange(ctx context.Context, s store.Store, c *archive.Copy, afterUs, throughUs int64, emit func(*api.Change) error) error {
 	files, err := c.ChangesAfter(ctx, s, afterUs)
 	if err != nil {
 		return err
 	}
 	for _, f := range files {
+		if f.FirstUs > throughUs {
+			continue
+		}
 		changes, err := f.Read(ctx, s)
 		if err != nil {
 			return err
 		}
 		for _, change := range changes {
-			if change.TimeUs <= afterUs || change.TimeUs > c.ThroughUs {
+			if change.TimeUs <= afterUs || change.TimeUs > throughUs {
 				continue
 			}
 			if err := emit(change); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // source is what a table is restored from. As text it is the table's Origin.From.
@@ -59,6 +60,8 @@ type target struct {
 	copy   uint32
 	// creation is nil if an earlier run has made the table.
 	creation *api.AlterRequest
+	// positioned, unless nil, is the copy of the table whose positions it has, which is restored too and at the same moment.
+	positioned *archive.Copy
 	// noRoom is why the table was made with fewer replicas than it had.
 	noRoom error
 	// records counts those of the replay.
@@ -122,8 +125,16 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 			origin := originOf(t, c, m.Cluster == view.Cluster)
 			if r.follower != 0 {
 				origin.Follower, origin.FollowedTable, origin.LastStampMs = r.follower, c.TableID, c.LastStampMs
+				if version.Has(view.Format, version.EarlierCalls) {
+					origin.WithoutReceipts = withoutReceipts(c, r.atUs)
+				}
 			}
 			t.creation = r.creation(t, origin)
+			if name, id := schema.Positioned(t.definition); c.Has(r.atUs) {
+				if at := slices.IndexFunc(copies, func(o *archive.Copy) bool { return o.Table == name && o.TableID == id && o.Has(r.atUs) }); at >= 0 {
+					t.positioned = copies[at]
+				}
+			}
 		}
 		targets = append(targets, t)
 	}

@@ -25,7 +25,7 @@ func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
 	switch {
 	case m.Cluster == view.Cluster:
 		return fmt.Errorf("%v has a backup of this very cluster; give --addr of the cluster that is to be the standby", f.store)
-	case following.GetPromoting():
+	case following.GetPromoting() && !calledOffSince(following, m):
 		return errors.New("this standby is being promoted; if that was interrupted, run `ledgerline promote` again")
 	case demotion != nil && demotion.SavedAt == "":
 		return errors.New("no backup is known to have this cluster's last writes; run `ledgerline demote` again")

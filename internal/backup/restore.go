@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
@@ -168,8 +170,11 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 		return nil, err
 	}
 	targets, err := r.plan(ctx, m)
-	if err == nil {
-		err = sideBySide(ctx, targets, r.create)
+	for _, positions := range []bool{false, true} { // Positions name their table by its new id.
+		if err == nil {
+			wave := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return (t.positioned != nil) != positions })
+			err = sideBySide(ctx, wave, r.create)
+		}
 	}
 	for i := 0; i < len(targets) && err == nil; i++ {
 		if t := targets[i]; t.noRoom != nil {
@@ -198,12 +203,36 @@ func (r *restore) create(ctx context.Context, t *target) error {
 	if t.creation == nil {
 		return nil
 	}
+	if err := r.labelPositions(ctx, t); err != nil {
+		return err
+	}
 	err := alter(ctx, r.client, t.creation.CloneVT())
 	if create := t.creation.GetCreateTable(); errors.Is(err, client.ErrInvalid) && create.Replicas > api.DefaultReplicas {
 		create.Replicas, t.noRoom = 0, err
 		return alter(ctx, r.client, t.creation)
 	}
 	return err
+}
+
+// labelPositions has the positions of `import --changes` belong to the table that is restored with them, and otherwise to none.
+// Their old label would name whichever table has that id here.
+func (r *restore) labelPositions(ctx context.Context, t *target) error {
+	if _, id := schema.Positioned(t.definition); id == 0 {
+		return nil
+	}
+	var id api.TableID
+	if c := t.positioned; c != nil {
+		view, err := readCatalog(ctx, r.client)
+		if err != nil {
+			return err
+		}
+		if made := view.TableNamed(c.Table); sourceOf(made).sameRecords(source{backup: t.backup, atUs: r.atUs, table: c.TableID}) {
+			id = made.Id
+		}
+	}
+	create := t.creation.GetCreateTable()
+	create.Labels = schema.WithPositioned(create.Labels, id)
+	return nil
 }
 
 func (r *restore) find(ctx context.Context, t *target) (*api.Table, error) {

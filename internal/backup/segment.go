@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 )
 
 const (
@@ -79,10 +80,16 @@ func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs 
 				s.changes.Add(c)
 			}
 		}
+		first := s.cursor == ""
 		s.cursor, s.eras, more = page.Cursor, page.Eras, page.InSnapshot || page.More && untilUs != 0
 		b.mu.Lock()
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, page.NowUs)
 		t.LastStampMs = max(t.LastStampMs, page.LastStampMs)
+		if first && page.EarlierCalls == nil { // The cluster is below data format 7.
+			t.EarlierCalls = nil
+		} else if t.EarlierCalls != nil && page.EarlierCalls != nil {
+			t.EarlierCalls = idtime.JoinCalls(t.EarlierCalls, page.EarlierCalls)
+		}
 		b.mu.Unlock()
 		if s.size() >= b.FileBytes || !more && s.size() >= b.FileBytes/keptPart {
 			if err := b.flush(ctx, t, s); err != nil {

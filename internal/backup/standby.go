@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -78,6 +79,8 @@ type follower struct {
 	// hasTokens says that it has loaded the catalog's tokens.
 	tokens    *tableTokens
 	hasTokens bool
+	// gaveReceipts has the ids of the tables for which giveEarlierReceipts has succeeded.
+	gaveReceipts sync.Map
 }
 
 func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options FollowOptions) *follower {
@@ -203,7 +206,7 @@ func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Ma
 	}
 	following := &api.Following{Backup: m.ID, Cluster: m.Cluster, Place: f.Place, Follower: f.proposed, Promoting: f.promoting}
 	if f.checksEras = version.Has(view.Format, version.CheckedStandbys); f.checksEras {
-		following.ChecksEras, following.Shards = true, uint32(f.Shards)
+		following.ChecksEras, following.Shards, following.CallOffs = true, uint32(f.Shards), uint32(m.CallOffs)
 	}
 	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})

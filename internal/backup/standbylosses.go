@@ -198,6 +198,13 @@ func (all *tableTokens) loss(table *api.Table) error {
 	}
 }
 
+// lose has a table restored again.
+func (all *tableTokens) lose(table api.TableID, why error) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.tables[table] = &tableToken{loss: why}
+}
+
 // distrust has the next check of each table ask its shards.
 func (all *tableTokens) distrust() {
 	all.mu.Lock()
@@ -221,6 +228,9 @@ func (all *tableTokens) texts() (texts []string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, t := range all.tables {
+		if t.loss != nil { // A table without a token is restored again.
+			continue
+		}
 		var both token.Token
 		if both.Add(t.whole); len(t.added.Positions) > 0 {
 			both.Add(t.added)

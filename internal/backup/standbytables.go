@@ -197,7 +197,7 @@ func (f *follower) advanceAll(ctx context.Context, tables []followed, toUs, cutU
 			if failed.Load() {
 				return nil
 			}
-			err := f.advance(ctx, t, toUs, cutUs)
+			err := f.advance(ctx, t, definitionOnStandby(t, tables, cutUs), toUs, cutUs)
 			if err != nil {
 				failed.Store(true)
 				err = fmt.Errorf("table %s: %w", t.Name, err)
@@ -210,14 +210,32 @@ func (f *follower) advanceAll(ctx context.Context, tables []followed, toUs, cutU
 	return err
 }
 
+// definitionOnStandby returns that of a cut, in which the positions of `import --changes` name their table by its id here.
+func definitionOnStandby(t followed, tables []followed, cutUs int64) *api.Table {
+	wanted := t.copy.SchemaAt(cutUs)
+	name, id := schema.Positioned(wanted)
+	if id == 0 {
+		return wanted
+	}
+	var here api.TableID
+	if at := slices.IndexFunc(tables, func(o followed) bool { return o.Name == name && o.copy.TableID == id }); at >= 0 {
+		here = tables[at].Id
+	}
+	wanted = wanted.CloneVT()
+	wanted.Labels = schema.WithPositioned(wanted.Labels, here)
+	return wanted
+}
+
 // advance takes a table to a stop on the way to a cut. It drops indexes before it changes records, and creates them at the
 // cut. So the records that an index meets are those of moments at which the other cluster had it too.
-func (f *follower) advance(ctx context.Context, t followed, toUs, cutUs int64) error {
-	wanted := t.copy.SchemaAt(cutUs)
+func (f *follower) advance(ctx context.Context, t followed, wanted *api.Table, toUs, cutUs int64) error {
 	err := f.dropIndexes(ctx, t.Table, func(x *api.Index) bool {
 		original := topology.IndexNamed(wanted, x.Name)
 		return !sameIndex(x, original) || original.State != api.Index_READY
 	})
+	if err == nil {
+		err = f.giveEarlierReceipts(ctx, t)
+	}
 	if err == nil && t.copy.LastUs > t.fromUs && toUs > t.fromUs {
 		err = f.applyChanges(ctx, t, toUs)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/handover"
-	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
@@ -99,9 +98,9 @@ func (f *follower) retrace(ctx context.Context, t followed, toUs int64, refused 
 			large[string(key)] = true
 		}
 	}
-	err := eachChange(ctx, f.store, t.copy, t.fromUs, func(c *api.Change) error {
+	err := eachChange(ctx, f.store, t.copy, t.fromUs, toUs, func(c *api.Change) error {
 		step := f.writeOf(t, c)
-		if key, err := schema.WriteKey(t.Table, step); err != nil || c.TimeUs > toUs || !large[string(key)] {
+		if key, err := schema.WriteKey(t.Table, step); err != nil || !large[string(key)] {
 			return err
 		}
 		_, err := f.writeAll(ctx, []*api.WriteRequest{step}) // If this step is refused, the next may yet pass.
@@ -123,10 +122,7 @@ func (f *follower) writeChanges(ctx context.Context, t followed, toUs int64) (wa
 		return nil, nil, err
 	}
 	r.workers, r.memoryBytes = f.Workers, max(f.MemoryBytes/tablesAtOnce, 1)
-	r.receipt = func(key, receipt []byte) {
-		check := &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_CHECK, Key: keys.Document(t.Key, key), Receipt: receipt, Follower: f.secret}
-		receipts = append(receipts, check)
-	}
+	r.receipt = func(key, receipt []byte) { receipts = append(receipts, f.receiptCheck(t, key, receipt)) }
 	var mu sync.Mutex
 	var failures error
 	// The context of a batch ends when another has failed, which would leave its writes in doubt.

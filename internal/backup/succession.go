@@ -165,6 +165,12 @@ func takeBack(view *topology.View, s store.Store, m *archive.Manifest, consent s
 	return nil
 }
 
+// calledOffSince reports whether the other cluster has called a switch off since `promote` took over this standby.
+func calledOffSince(following *api.Following, m *archive.Manifest) bool {
+	return following.Promoting && following.ChecksEras && following.Backup == m.ID && uint32(m.CallOffs) > following.CallOffs &&
+		m.DemotedUs == 0 && m.Successor == nil
+}
+
 // succeed notes the standby in its backup, just before it is promoted from the last cut of a manifest.
 // It fails only if that cut was to have every write, and no longer has.
 func (f *follower) succeed(ctx context.Context, view *topology.View, from *archive.Manifest) error {

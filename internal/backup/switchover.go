@@ -155,7 +155,8 @@ func describePromotion(c *client.Client, view *topology.View) Promoted {
 		if !t.Restoring && !t.Dropping {
 			promoted.Tables = append(promoted.Tables, t.Name)
 		}
-		if from := schema.ReceiptsWholeFrom(t, schema.DefaultRequestRetention); from.After(c.Now()) && from.After(promoted.TokensFrom) {
+		unlistedMs := schema.WithoutReceipts(t).UnlistedUntilMs
+		if from := schema.TokensFreeFrom(unlistedMs, schema.DefaultRequestRetention); from.After(c.Now()) && from.After(promoted.TokensFrom) {
 			promoted.TokensFrom = from.UTC()
 		}
 	}
@@ -209,7 +210,9 @@ func catchUp(ctx context.Context, c *client.Client, view *topology.View, options
 		return nil, fmt.Errorf("%w\nIf the backup is elsewhere, give --from. If it is lost, --without-backup goes on from the cut that the standby has", err)
 	}
 	f := newFollower(c, s, m, options.FollowOptions)
-	f.promoting, f.Shards = true, cmp.Or(f.Shards, int(following.Shards))
+	// A run that repeats one of a planned switch must not turn that into an unplanned one. It leaves the standby to a follower.
+	calledOff := calledOffSince(following, m)
+	f.promoting, f.Shards = !calledOff, cmp.Or(f.Shards, int(following.Shards))
 	defer f.tokens.keepChecking(ctx)()
 	for tries := 0; ; tries++ {
 		if err = f.fence(ctx, view, m); !errors.Is(err, ErrTakenOver) || tries == maxRestarts {
@@ -219,6 +222,9 @@ func catchUp(ctx context.Context, c *client.Client, view *topology.View, options
 		if view, err = readCatalog(ctx, c); err != nil || view.Role().GetFollowing().GetBackup() != m.ID {
 			return nil, cmp.Or(err, ErrTakenOver)
 		}
+	}
+	if calledOff {
+		err = cmp.Or(err, errCalledOff)
 	}
 	var promote *api.Promote
 	for tries := 0; err == nil; tries++ {
@@ -238,7 +244,8 @@ func catchUp(ctx context.Context, c *client.Client, view *topology.View, options
 		_ = f.fence(ctx, view, m) // Otherwise that says what to do.
 	}
 	if errors.Is(err, errCalledOff) {
-		return nil, fmt.Errorf("the standby is not promoted, since in the other cluster %w\nRun `ledgerline restore --follow` again", err)
+		return nil, fmt.Errorf("the standby is not promoted, since in the other cluster %w\n"+
+			"Run `ledgerline restore --follow` again, or this if that cluster has been lost since", err)
 	}
 	return nil, fmt.Errorf("the standby is not promoted, and follows no more: %w\nRun this again, or `ledgerline restore --follow`", err)
 }

@@ -69,10 +69,12 @@ its id and digest, and the follower has the record's shard keep those as a resul
 | `--accept-partial-cut` | Records come before their receipts, and a tester saw 1,042 of 1,358 transactions count twice. Such a promotion now refuses as in the last case. |
 | Only checks | They are made again, which changes nothing. |
 | A long backlog | A receipt is left out once its token is too old, or it would swallow a call that uses the token anew. |
-| Transactions from before the table was restored | They have no receipts. The backup notes the table's latest stamp, and the promoted table refuses stamped transactions until 12.5 minutes after that. `promote` says so. |
+| Transactions from before the table was restored | The follower gives the table the receipts of the last 14.5 minutes of changes before its first cut. |
+| Transactions from before the backup began | They have no receipts. The snapshot lists up to 512 calls, and the promoted table refuses only those. With more it refuses all stamped transactions until 12.5 minutes after the last. `promote` says so. |
 
-The last case meets a standby that is promoted within minutes of its first restore, as in a quick switch back. To close it, a snapshot would have to carry
-the shards' results, which no restore needs. Reading the last ten minutes of changes in `promote` lost too: that is 18 million at 30,000 writes a second, and it needs the bucket.
+Version 0.2.0 refused all in both of the last two cases. What is left meets a busy standby that is promoted within minutes of its backup's start, as in a quick switch back. To close it, a snapshot would have to carry
+the shards' results. Those have no record's key, so that takes a new kind of file, and a write that is addressed by a hash. Reading the last ten minutes of changes in `promote` lost too: that is 18 million at 30,000 writes a second, and it needs the bucket.
+A list of 1,024 calls came first, and stopped the follower: each byte of it counts towards a request's 8,192 fields.
 A backup from before data format 6 has no receipts, and is no longer followed.
 
 ## Cuts twice a second

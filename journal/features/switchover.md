@@ -73,3 +73,10 @@ Left: a jump that no backup sees, since none cuts until the true time has caught
 | The same, with a bucket that the standby may only read | 8.8 million | 27 s |
 
 Each of its ten rules breaks it when taken out.
+
+## Interrupted steps
+
+`TestSwitchesThatAreInterruptedRepeatedAndCalledOffLoseNothing` runs the real commands, with all four supervisors left on and an application that writes to both sides.
+It kills and repeats steps, calls switches off, and cuts either side's power. Writing it showed a gap that the model cannot, since it checks no progress:
+after a killed `promote` and a call-off, the standby refused its follower, and advised `promote`, which would have made an unplanned switch.
+So a promotion now notes the manifest's count of call-offs. If that has risen, a follower may take over, and one more run of `promote` is refused.

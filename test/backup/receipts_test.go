@@ -7,10 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -72,18 +76,79 @@ func TestAPromotedStandbyKnowsTheOtherSidesClientRequestTokens(t *testing.T) {
 	}
 }
 
-func TestTokensAreRefusedWhileATableMayShowATransactionWithoutItsReceipt(t *testing.T) {
+func TestOfTheTransactionsBeforeARestoreOnlyThoseBeforeTheBackupAreRefused(t *testing.T) {
 	p := smallPair(t)
-	p.transactsByToken("", "before the restore", increment(1))
+	p.transactsByToken("", "before the backup", increment(1))
+	p.place = p.folder()
+	p.backup = p.open(p.place)
 	p.cut()
-	p.follow(p.place, backup.FollowOptions{})
-	p.catchUp()
+	p.transactsByToken("", "before the restore", increment(2), dynamoPart("Delete", 3, ""))
+	p.cut()
+	p.check(p.standby.followOnce(p.place, ""))
+	promoted, err := p.promote(backup.PromoteOptions{})
+	if p.check(err); !promoted.TokensFrom.IsZero() {
+		t.Errorf("tokens are said to be refused until %v", promoted.TokensFrom)
+	}
+	counted := func(r rig) {
+		t.Helper()
+		r.transactsByToken("it is not taken until", "before the backup", increment(1))
+		r.transactsByToken("", "new", increment(4))
+		for _, id := range []int{1, 2, 4} {
+			r.counts(id, 1)
+		}
+	}
+	p.standby.transactsByToken("", "before the restore", increment(2), dynamoPart("Delete", 3, ""))
+	counted(p.standby)
+
+	t.Log("The list comes along on the way back.")
+	western := p.folder()
+	p.demote(p.place)
+	p.standby.backUp(western)
+	p.check(p.followOnce(western, lossNamedIn(p.followOnce(western, "").Error())))
+	_, err = p.promoteHere("")
+	p.check(err)
+	p.transactsByToken("it is not taken until", "before the backup", increment(1))
+	p.transactsByToken("it is not taken until", "new", increment(4))
+	p.transactsByToken("", "newer", increment(5))
+}
+
+func TestTokensAreRefusedWhileATableMayShowAnUnlistedTransactionWithoutItsReceipt(t *testing.T) {
+	p := smallPair(t)
+	p.transactsByToken("", "before the prune", increment(1))
+	p.cut()
+	_, err := backup.PruneOlder(t.Context(), p.place, 0)
+	p.check(err)
+	p.check(p.standby.followOnce(p.place, ""))
 	promoted, err := p.promote(backup.PromoteOptions{})
 	if p.check(err); time.Until(promoted.TokensFrom) < 10*time.Minute {
 		t.Errorf("tokens are said to be refused until %v", promoted.TokensFrom)
 	}
-	p.standby.transactsByToken("none with a token is taken until", "before the restore", increment(1))
+	p.standby.transactsByToken("it is not taken until", "before the prune", increment(1))
 	p.standby.counts(1, 1)
+}
+
+func TestAPromotedStandbyTakesNewTransactionsThoughTheBackupBeganAmidMany(t *testing.T) {
+	p := smallPair(t)
+	var callers errgroup.Group
+	callers.SetLimit(16)
+	for n := range idtime.MaxCalls + 1 {
+		callers.Go(func() error {
+			p.transactsByToken("", fmt.Sprint(n), increment(100+n))
+			return nil
+		})
+	}
+	p.check(callers.Wait())
+	p.place = p.folder()
+	p.backUp(p.place)
+	p.check(p.standby.followOnce(p.place, ""))
+	promoted, err := p.promote(backup.PromoteOptions{})
+	p.check(err)
+	p.standby.transactsByToken("it is not taken until", "0", increment(100))
+	var broken error
+	if !promoted.TokensFrom.IsZero() {
+		broken = fmt.Errorf("all tokens are refused until %v", promoted.TokensFrom)
+	}
+	xfail.Known(t, "a standby refuses DynamoDB's transactions if its backup has just begun amid many", broken)
 }
 
 // The records of a cut may have come without their receipts.
@@ -99,7 +164,7 @@ func TestTokensAreRefusedAfterAPromotionInTheMiddleOfACut(t *testing.T) {
 	if p.check(err); time.Until(promoted.TokensFrom) < 10*time.Minute {
 		t.Errorf("tokens are said to be refused until %v", promoted.TokensFrom)
 	}
-	p.standby.transactsByToken("none with a token is taken until", "in the cut", increment(1))
+	p.standby.transactsByToken("it is not taken until", "in the cut", increment(1))
 }
 
 func TestAFeedShowsNoReceipt(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,9 +31,15 @@ func (r rig) promoteHere(replace string) (backup.Promoted, error) {
 
 // followOnce follows until the standby has the last cut, or is refused.
 func (r rig) followOnce(place store.Store, replace string) error {
-	ctx, cancel := context.WithCancel(r.Context())
+	ctx, cancel := context.WithTimeout(r.Context(), 2*time.Minute)
 	defer cancel()
-	return backup.Follow(ctx, r.Client, place, backup.FollowOptions{Place: place.String(), Replace: replace, Reached: func(time.Time) { cancel() }})
+	err := backup.Follow(ctx, r.Client, place, backup.FollowOptions{
+		Place: place.String(), Replace: replace, Reached: func(time.Time) { cancel() }, Warn: func(err error) { r.Log(err) },
+	})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errors.New("the standby has not reached the cut")
+	}
+	return err
 }
 
 // backUp makes one cut, and fails if that has anything to warn of.
@@ -235,4 +242,43 @@ func TestOfAPromotionAndACallOffOnlyOneSucceeds(t *testing.T) {
 			t.Fatalf("calling it off gave %+v, %v", promoted, err)
 		}
 	}
+}
+
+// stalled never answers a write.
+type stalled struct {
+	store.Store
+	reached chan struct{}
+	resume  context.Context
+}
+
+func (s stalled) Swap(context.Context, string, []byte, []byte) error {
+	s.reached <- struct{}{}
+	<-s.resume.Done()
+	return errFaulty
+}
+
+func TestAStandbyWhosePromotionWasLeftUnfinishedFollowsAgainAfterACallOff(t *testing.T) {
+	p := smallPair(t)
+	p.check(p.standby.followOnce(p.place, ""))
+	ctx, cancel := context.WithCancel(t.Context())
+	var promoters sync.WaitGroup
+	defer promoters.Wait()
+	defer cancel()
+	leaveAndCallOff := func() {
+		p.demote(p.place)
+		hung := stalled{p.place, make(chan struct{}), ctx}
+		promoters.Go(func() {
+			_, _ = backup.Promote(ctx, p.standby.Client, backup.PromoteOptions{Open: func(string) (store.Store, error) { return hung, nil }})
+		})
+		<-hung.reached
+		p.refused(p.standby.followOnce(p.place, ""), "is being promoted")
+		_, err := p.promoteHere("")
+		p.check(err)
+	}
+	leaveAndCallOff()
+	p.check(p.standby.followOnce(p.place, ""))
+	leaveAndCallOff()
+	_, err := p.standby.promoteHere("")
+	p.refused(err, "has called the switch off")
+	p.check(p.standby.followOnce(p.place, ""))
 }

@@ -109,6 +109,8 @@ type Copy struct {
 	Doubts []Span `json:"doubts,omitempty"`
 	// LastStampMs is as in api.ChangesReply, for all its moments.
 	LastStampMs int64 `json:"last_stamp_ms,omitempty"`
+	// EarlierCalls, unless nil, is as in api.ChangesReply, for all its segments. It goes once they are too old to be repeated.
+	EarlierCalls *api.TakenCalls `json:"earlier_calls,omitempty"`
 	// Its files are those in the Lists, and then the Files.
 	Lists []File `json:"lists,omitempty"`
 	Files []File `json:"files"`

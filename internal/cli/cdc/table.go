@@ -10,12 +10,10 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/record"
 )
-
-// positionsOf names the table that has another's positions.
-func positionsOf(table string) string { return table + ".positions" }
 
 // positionRow has a digest for its key, since the table's own may be of any shape.
 type positionRow struct {
@@ -42,7 +40,7 @@ func (im *Import) try(ctx context.Context, lines [][]*Change) (applied int, _ er
 
 // plan takes one key's changes. Unless none is new, it returns the write of the position and then that of the record.
 func (im *Import) plan(ctx context.Context, changes []*Change) (applied int, _ []*api.WriteRequest, _ error) {
-	positions, digest := positionsOf(im.Table.Name), sha256.Sum256([]byte(changes[0].key))
+	positions, digest := schema.PositionsOf(im.Table.Name), sha256.Sum256([]byte(changes[0].key))
 	var row positionRow
 	version, err := im.Client.Table(positions).Get(ctx, client.Fields{"key": digest[:]}, &row)
 	if err != nil && !isAbsent(err) {
@@ -94,8 +92,8 @@ func (im *Import) checkLists(ctx context.Context, before, update *Change) error 
 
 // openPositions makes the table of positions, or finds that it is about the same two tables.
 func (im *Import) openPositions(ctx context.Context, source string) error {
-	name := positionsOf(im.Table.Name)
-	labels := []*api.Label{{Name: "source", Value: source}, {Name: "table", Value: fmt.Sprint(im.Table.Id)}}
+	name := schema.PositionsOf(im.Table.Name)
+	labels := []*api.Label{{Name: "source", Value: source}, schema.PositionsLabel(im.Table.Id)}
 	find := func() (*api.Table, error) {
 		whole, err := im.Client.Catalog(ctx)
 		return new(topology.View).Apply(whole).TableNamed(name), err

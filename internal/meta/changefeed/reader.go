@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
@@ -43,6 +44,8 @@ type Reader struct {
 	trimmed *api.ChangeRank
 	// lastStampMs is the latest that any shard has told.
 	lastStampMs int64
+	// earlierCalls is nil unless a shard has told of any.
+	earlierCalls *api.TakenCalls
 	// divides says that a page may end within a commit (partial.go).
 	divides bool
 }
@@ -169,6 +172,9 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
 	p.pasts, p.eras = reply.Pasts, reply.Eras
 	r.lastStampMs = max(r.lastStampMs, reply.LastStampMs)
+	if reply.EarlierCalls != nil {
+		r.earlierCalls = idtime.JoinCalls(reply.EarlierCalls, idtime.OrUnlisted(r.earlierCalls, nil))
+	}
 	if p.at.Next != nil {
 		dropBefore(p.at.Next, reply)
 	}
@@ -290,6 +296,7 @@ func (r *Reader) takeAnswer(p *part) {
 
 func (r *Reader) finish(now time.Time) *api.ChangesReply {
 	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts(), Eras: r.eras(), LastStampMs: r.lastStampMs}
+	reply.EarlierCalls = r.earlierCalls
 	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
 	if r.nowUs != 0 {
 		nowUs = r.nowUs + now.Sub(r.heardAt).Microseconds()

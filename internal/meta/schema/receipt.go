@@ -18,13 +18,20 @@ func SplitReceipt(receipt []byte) (_ RequestID, digest []byte) {
 	return RequestID(receipt), receipt[len(RequestID{}):]
 }
 
-// ReceiptsWholeFrom returns from when on no call can repeat a transaction that was restored into a standby's table without
-// its receipt. That is the zero time if there is no such transaction.
-func ReceiptsWholeFrom(t *api.Table, retention time.Duration) time.Time {
-	if t.Origin.GetLastStampMs() == 0 {
+// WithoutReceipts returns the transactions that a standby's table may show, and whose receipts have not come along.
+func WithoutReceipts(t *api.Table) *api.TakenCalls {
+	if listed := t.Origin.GetWithoutReceipts(); listed != nil {
+		return listed
+	}
+	return &api.TakenCalls{UnlistedUntilMs: t.Origin.GetLastStampMs()}
+}
+
+// TokensFreeFrom returns from when on no call can repeat a transaction with a stamp up to some time. That is the zero time for 0.
+func TokensFreeFrom(lastStampMs int64, retention time.Duration) time.Time {
+	if lastStampMs == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(t.Origin.LastStampMs).Add(StampRetention(retention))
+	return time.UnixMilli(lastStampMs).Add(StampRetention(retention))
 }
 
 func checkReceipt(w *api.WriteRequest) error {

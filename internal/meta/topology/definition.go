@@ -17,6 +17,10 @@ func Definition(t *api.Table) *api.Table {
 		WantedShards:  cmp.Or(t.WantedShards, uint32(len(t.Ranges))),
 		CreatedShards: t.CreatedShards, MinShards: t.MinShards,
 	}
+	if t.Origin.GetWithoutReceipts() != nil { // Every cut would store them.
+		d.Origin = t.Origin.CloneVT()
+		d.Origin.WithoutReceipts = nil
+	}
 	for _, x := range t.LocalIndexes {
 		d.LocalIndexes = append(d.LocalIndexes, &api.Index{Name: x.Name, Definition: x.Definition})
 	}

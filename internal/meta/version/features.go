@@ -139,6 +139,8 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// EarlierCalls tells a backup which stamped writes came before it, so that a promoted standby refuses only their repeats.
+	EarlierCalls Feature = Format7
 	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.
 	CheckedStandbys Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.

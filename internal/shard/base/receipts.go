@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 // Most retries say that they are retries, and their ids have the time of the first try. Those are refused if that is early enough.
 // A stamped transaction cannot be told in that way, since a new call may repeat a ClientRequestToken of DynamoDB. So each of
 // its changes is captured with a receipt, which the standby's follower has the record's shard keep as a result. Only the
-// transactions from before the table was restored have none, and those of a cut that was left in part. Until their tokens are too old, all stamped ones are refused.
+// transactions from before the backup began have none, and those of a cut that was left in part. The former are listed, unless they are too many.
+// Until their tokens are too old, a transaction that may be one of those is refused.
 // journal/features/standby.md has the alternatives.
 
 // addReceipt takes a part that has been worked out. One that finds no record is captured as a delete of that, which holds
@@ -53,6 +55,18 @@ func (m *machine) lastStampMs() int64 {
 	return last
 }
 
+// callsBefore returns the stamped writes that a backup's snapshot will show without receipts, if a request begins one.
+func (l *leader) callsBefore(ask *api.ShardChangesRequest) *api.TakenCalls {
+	if ask.From.TimeUs != 0 || ask.Start != api.ChangesRequest_SNAPSHOT || !l.mayUse(version.EarlierCalls) {
+		return nil
+	}
+	var decided idtime.Spans
+	for _, epoch := range l.state.Epochs {
+		decided = idtime.Union(decided, epoch.Spans)
+	}
+	return idtime.JoinCalls(idtime.OrUnlisted(l.takenCalls(decided), decided), schema.WithoutReceipts(l.table))
+}
+
 // takenElsewhere refuses a single write without a result, if the cluster that the table has followed may have made it.
 func (f *resultFinder) takenElsewhere(request []byte, triedElsewhere bool) *api.Error {
 	lead := schema.MaxClockLead
@@ -71,10 +85,14 @@ func (f *resultFinder) partTakenElsewhere(request []byte, step *wire.TxnStep) *a
 	if !step.Stamped {
 		return f.takenElsewhere(request, step.StampedRetry && !step.TriedOnlyHere)
 	}
-	until := schema.ReceiptsWholeFrom(f.table, f.options.Retention)
-	if f.table.PromotedCutMs == 0 || !time.UnixMilli(millisOf(request)).Before(until) {
+	until, stamp := schema.TokensFreeFrom(f.table.Origin.GetLastStampMs(), f.options.Retention), time.UnixMilli(millisOf(request))
+	if f.table.PromotedCutMs == 0 || !stamp.Before(until) {
 		return nil
 	}
-	const text = "may be that of a transaction which the other cluster made, and whose token has not come along to table %q; none with a token is taken until %s"
+	earliest := stamp.Add(-schema.StampRetention(cmp.Or(f.options.Retention, schema.DefaultRequestRetention)))
+	if !idtime.MayHoldCall(schema.WithoutReceipts(f.table), callOf(request), earliest.UnixMilli()) {
+		return nil
+	}
+	const text = "may be that of a transaction which the other cluster made, and whose token has not come along to table %q; it is not taken until %s"
 	return f.refuseTime(request, fmt.Sprintf(text, f.table.Name, until.UTC().Format(time.RFC3339))).Because(api.Error_STANDBY)
 }

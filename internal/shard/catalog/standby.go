@@ -154,6 +154,7 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 		next := e.table(t.Id)
 		if following != nil && c.AcceptPartialCut && t.Origin != nil {
 			next.Origin = t.Origin.CloneVT()
+			next.Origin.WithoutReceipts = nil
 			next.Origin.LastStampMs = max(t.Origin.LastStampMs, cutUs/1000+schema.MaxClockLead.Milliseconds())
 		}
 		if following != nil { // The results by which retries are recognized are in the other cluster.

@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -22,16 +20,15 @@ const renewInterval = 5 * time.Second
 
 // openFingerprint judges the directory, and renews its fingerprint before the log is made, repaired or written to.
 // An unproven one is left to judgeLog.
-func (n *node) openFingerprint() error {
-	err := n.withRoom(func() (err error) {
+func (n *node) openFingerprint() (renewed bool, err error) {
+	err = n.withRoom(func() (err error) {
 		n.fingerprint, err = n.dataDir.OpenFingerprint()
 		return err
 	})
 	if err != nil || n.fingerprint.Unproven() {
-		return err
+		return false, err
 	}
-	n.renewFingerprint()
-	return nil
+	return n.renewFingerprint(), nil
 }
 
 // judgeLog stores whether the directory is a copy, which may show only once its log is open.
@@ -74,6 +71,10 @@ func (n *node) noteOriginal() {
 
 // keepsOldLog reports whether the node may still go back to the last release, which must find the log as it expects.
 func (n *node) keepsOldLog() bool { return version.Lacks(n.savedFormat.Load(), version.TwoEndSlots) }
+
+func (n *node) lacksSpareExtents() bool {
+	return version.Lacks(n.savedFormat.Load(), version.SpareExtents)
+}
 
 // logClock returns the clock for the log's deadlines, or nil if the log can have none.
 func (n *node) logClock() func() time.Time {
@@ -137,9 +138,9 @@ func (n *node) renewFingerprint() (renewed bool) {
 	return err == nil
 }
 
-// watchFingerprint keeps the log from confirming a write while a backup's fingerprint still fits.
+// watchFingerprint keeps the log from confirming a write while a backup's fingerprint still fits, or once one of its files is gone.
 func (n *node) watchFingerprint(logs *raftlog.Store) (stop func()) {
-	watch, err := n.fingerprint.Watch(func() { n.renewFingerprint() })
+	watch, err := n.fingerprint.Watch(func() { n.renewFingerprint() }, logs.Suspect)
 	if err != nil {
 		n.Log.Warn("cannot see backups being made, so only the log's change times would show a restore of a recent one", "error", err)
 		return func() {}
@@ -147,14 +148,6 @@ func (n *node) watchFingerprint(logs *raftlog.Store) (stop func()) {
 	n.renewFingerprint() // A backup may have read it while the log was being opened.
 	logs.OnSync(func(uint64) { watch.Settle() })
 	return func() { _ = watch.Close() } // It has written nothing that could be lost.
-}
-
-// stopIfLogIsGone ends a node whose directory was deleted or moved while it ran. Its open files still take writes and
-// syncs, so it would pass for healthy, and confirm writes that its next start does not find.
-func (n *node) stopIfLogIsGone() {
-	if _, err := os.Stat(n.dataDir.LogDir()); errors.Is(err, fs.ErrNotExist) {
-		n.Fatal(fmt.Errorf("%s has been deleted or moved; see \"A lost disk\" in docs/recovery.md", n.dataDir.LogDir()))
-	}
 }
 
 // keepFingerprintFresh renews the fingerprint as the log advances. It also prepares the renewal for which the first
@@ -170,7 +163,7 @@ func (n *node) keepFingerprintFresh(ctx context.Context, logs *raftlog.Store) {
 		case <-logs.NearlyFull():
 			_ = n.fingerprint.Prepare() // The renewal tries again.
 		case <-renewals.C:
-			n.stopIfLogIsGone()
+			logs.Suspect() // The watch sees no file go that another machine deletes, or whose directory is mounted over.
 			if durable := logs.Durable(); durable != renewedAt && n.renewFingerprint() {
 				renewedAt = durable
 			}

@@ -12,7 +12,7 @@ a warning, since it also fails on a full disk.
 **Fix.** With each look at the fingerprint, every 5 s, the node checks that `log/` exists, and stops if it does not. It then comes
 back like any node with an empty or damaged disk. For up to 5 s its syncs still count, as do the last ones of any disk that is lost.
 
-**Not covered.** A single open segment that is deleted from `log/`, or a directory that is swapped for another within the 5 s.
+**Not covered.** A single open segment that is deleted from `log/`, or a directory that is swapped for another within the 5 s. [Both are now](bug-deleted-segment.md).
 
 **Test.** `TestANodeStopsIfItsDirectoryIsDeletedWhileItRuns`, which failed without the fix.
 

@@ -24,4 +24,10 @@ A `chown -R` alters change times too. Crash, then `chown`, leaves exactly what c
 - A restore of files from before format 6, from the last 5 s of an earlier release, whose first start is with this one. They have no deadline.
 - A false alarm takes a crash in a write that has missed its deadline, or between a start's first writes. It loses nothing.
 
+**Later.** The false alarms [are gone](bug-slow-sync-made-a-copy.md). A restore under a clock that is behind now shows if it leaves a change time before the file's time of writing,
+as every tool does that keeps those times, or before the file's birth. The log's own writes leave neither. `TestARestoreUnderAClockThatIsBehindIsARewrite` gives it such times, since no test may set the machine's clock.
+
+A plain overwrite, under a clock that is behind by less than the files' age, still passes. It leaves both times equal and early, and so does a power cut that has lost the latest ones,
+as `fdatasync` allows. A full `fsync` every few seconds would narrow that to those seconds, and not close it. Files of a release without deadlines look the same after a restore as after a stop and a `chown`.
+
 **Tests.** `TestOnlyAnotherProgramsWritesAreARewrite` stops within each write, and has a planted bug. `TestFilesThatWereReadUnseenAreNoticedWhenPutBack` now also writes over the files, and `TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy` is new. They replace a test of the watermark alone. `model/birthmarks.pml` has the deadline, the planned stop and the `chown`.

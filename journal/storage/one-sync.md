@@ -33,7 +33,7 @@ Later we kept it only for disks whose second sync is slow ([why](../speed/cheape
 
 **Restores.** A restore shows by having changed both files after their last deadline ([how](../bugs/bug-restore-that-truncates-nothing.md)). Both now have unsynced writes together.
 A file system that made both change times durable, and the bytes of neither, would make the directory count as a copy after a power cut. That takes a whole commit of its journal
-within our one sync, and loses nothing.
+within our one sync, and loses nothing. We were wrong to accept that: it [stopped whole clusters](../bugs/bug-slow-sync-made-a-copy.md), and one sync now needs a deadline that still holds.
 
 **Before data format 6** a node renewed its fingerprint at every commit, which is three more syncs, since the last release would not have understood deadlines. It reads only the first 16 bytes
 of `log.end`, so they do it no harm. Two things were missing. A deadline's checksum now covers its extent, so that none stays in force once the last release has overwritten that.

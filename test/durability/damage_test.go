@@ -216,3 +216,23 @@ func TestANodeStopsIfItsDirectoryIsDeletedWhileItRuns(t *testing.T) {
 	l.restart(a)
 	l.recovers(b)
 }
+
+// The clean-up runs on every machine, so the open files are the last copies. No write before or after it may be lost.
+func TestNodesPutBackTheLogsThatACleanUpDeletes(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.write(10)
+	for _, node := range l.Nodes() {
+		segments, err := filepath.Glob(filepath.Join(node.Dir, "log", "*.log"))
+		must(t, err)
+		for _, path := range segments {
+			must(t, os.Remove(path))
+		}
+	}
+	l.write(10)
+	for _, node := range []int{a, b, c} {
+		l.PowerOff(node)
+	}
+	l.restart(a, b, c)
+	l.awaitStatus(healthy)
+	l.verify()
+}

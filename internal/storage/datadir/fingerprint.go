@@ -35,7 +35,11 @@ func IsCopy(dir string) bool {
 // adopted them since. A snapshot from just before the crash has a fingerprint that still fits, so only this shows that
 // its files were put back. It must be asked before the log is opened.
 func (f *Dir) LogIsRewritten(files vfs.FS) (bool, error) {
-	rewritten, err := raftlog.Rewritten(raftlog.Config{FS: files, Dir: f.LogDir(), Owner: uint32(f.Store)}, fingerprint.ChangeTime)
+	timesOf := func(path string) (t raftlog.FileTimes, err error) {
+		t.Born, t.Modified, t.Changed, err = fingerprint.Times(path)
+		return t, err
+	}
+	rewritten, err := raftlog.Rewritten(raftlog.Config{FS: files, Dir: f.LogDir(), Owner: uint32(f.Store)}, timesOf)
 	if !rewritten {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package fingerprint
 import (
 	"errors"
 	"io/fs"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -45,6 +46,19 @@ func identify(path string) (identity, error) {
 		id.Inode = file.Ino
 	}
 	return id, nil
+}
+
+// Times returns when a file was made, last written and last changed. The first is zero if the file system does not tell.
+func Times(path string) (born, modified, changed time.Time, err error) {
+	var file unix.Stat_t
+	var extended unix.Statx_t
+	if err := errors.Join(unix.Stat(path, &file), unlessUnsupported(unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended))); err != nil {
+		return born, modified, changed, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	if extended.Mask&unix.STATX_BTIME != 0 {
+		born = time.Unix(extended.Btime.Sec, int64(extended.Btime.Nsec))
+	}
+	return born, time.Unix(file.Mtim.Unix()), time.Unix(file.Ctim.Unix()), nil
 }
 
 // DatesChanges reports whether a directory's file system is known to take change times from this machine's clock.

@@ -5,6 +5,7 @@ package fingerprint
 import (
 	"os"
 	"syscall"
+	"time"
 )
 
 // identify goes by the inode alone. APFS never uses a number twice, while a copy there may keep the birth time.
@@ -18,3 +19,9 @@ func identify(path string) (identity, error) {
 
 // DatesChanges reports whether a directory's file system is known to take change times from this machine's clock.
 func DatesChanges(string) bool { return false }
+
+// Times returns only when a file was last changed.
+func Times(path string) (born, modified, changed time.Time, err error) {
+	changed, err = ChangeTime(path)
+	return born, modified, changed, err
+}

@@ -13,7 +13,7 @@ import "hash/crc32"
 // To tell the last two apart, every sector of a slot always has a checksum of its own. journal/storage/one-sync.md has
 // the reasons and the measurements.
 //
-//	sector   the slot's head in the first, and else zeros | a piece of the frame | CRC (4)
+//	sector   the slot's head in the first, its spare extent in the ninth, and else zeros | a piece of the frame | CRC (4)
 
 const (
 	sectorBytes = 512

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,16 +18,19 @@ import (
 // a deadline, and so is each slot of the end file: a time of day by which that write had been made.
 //
 // To take a frame back unnoticed, a program must write to both its segment and the end file, after the last deadline
-// that it leaves in them. The log itself writes to one at a time, so a crash leaves at most one changed since then,
-// unless a file system makes both change times durable before the bytes of either.
-// journal/bugs/bug-restore-that-truncates-nothing.md has the reasons and the limits.
+// that it leaves in them. A crash leaves at most one of them changed since then, even if the file system makes change times
+// durable before bytes. For the log writes to the end file only while a durable deadline covers the segment: see commit.
+// A start cannot keep to that, since a crash may have left either one uncovered. So it first voids the deadline that it finds.
+// journal/bugs/bug-restore-that-truncates-nothing.md and bug-slow-sync-made-a-copy.md have the reasons and the limits.
 //
 //	deadline   nanoseconds since 1970 (8) | CRC (4)
 
 const (
 	deadlineBytes = 8 + crcBytes
-	// writeTime is ample for a write to the kernel's cache, and too short for a snapshot, a crash and a restore.
-	writeTime = 2 * time.Millisecond
+	// writeTime is too short for a snapshot, a crash and a restore. It has room for a sync, and for a busy log's next frame.
+	writeTime = 25 * time.Millisecond
+	// voidSuffix ends the name of an empty file, which begins with a deadline that no longer counts.
+	voidSuffix = ".void"
 )
 
 // A dater gives writes their deadlines.
@@ -37,9 +43,12 @@ type dater struct {
 
 func noTime() time.Time { return time.Time{} }
 
+// A dating is when a write began, and its deadline. Both are nanoseconds since 1970.
+type dating struct{ began, deadline int64 }
+
 // writeDated writes b at an offset, with a deadline in the room that b has at an index. A deadline that the write
 // has missed is replaced by a later one.
-func (d dater) writeDated(file vfs.File, b []byte, offset, room int) error {
+func (d dater) writeDated(file vfs.File, b []byte, offset, room int) (dating, error) {
 	for allowed := writeTime; ; allowed *= 2 {
 		began := d.now()
 		deadline := began.Add(allowed).UnixNano()
@@ -47,10 +56,16 @@ func (d dater) writeDated(file vfs.File, b []byte, offset, room int) error {
 			seal(le.AppendUint64(b[room:room], uint64(deadline)), d.owner)
 		}
 		if _, err := file.WriteAt(b, int64(offset)); err != nil || began.IsZero() || d.now().UnixNano() <= deadline {
-			return err
+			return dating{began.UnixNano(), deadline}, err
 		}
 		b, offset, room = b[room:room+deadlineBytes], offset+room, 0
 	}
+}
+
+// coversWrites reports whether the end file's durable deadline covers all that has been written until now.
+func (f *endFile) coversWrites() bool {
+	now := f.now()
+	return now.IsZero() || f.dated.began <= now.UnixNano() && now.UnixNano() <= f.dated.deadline
 }
 
 // decodeDeadline returns 0 if there is none.
@@ -76,20 +91,54 @@ func (s *Store) DropDeadline() error {
 	return s.end.amend(s.end.recorded)
 }
 
-// Rewritten reports whether the files of a log that is not open have been changed since its last deadline.
+// FileTimes are when a file was made, when its bytes are said to have been written, and when anything of it last changed.
+// Born is zero if the file system does not tell.
+type FileTimes struct{ Born, Modified, Changed time.Time }
+
+// areForeign reports whether the log's own writes cannot have left these times. Those of a program whose clock was behind may
+// meet the deadline. But it has then changed the file before the time that it has set as its last write, or before it was made.
+func (t FileTimes) areForeign(deadline int64) bool {
+	return t.Changed.UnixNano() > deadline || t.Changed.Before(t.Modified) || t.Changed.Before(t.Born) && t.Born.UnixNano() < deadline
+}
+
+// Rewritten reports whether another program has changed the files of a log that is not open, since its last deadline.
 // It writes nothing. What is missing or damaged is left for Open to report.
-func Rewritten(cfg Config, changeTime func(path string) (time.Time, error)) (bool, error) {
+func Rewritten(cfg Config, timesOf func(path string) (FileTimes, error)) (bool, error) {
 	d := directory{cmp.Or(cfg.FS, vfs.Default), cfg.Dir, cfg.Owner}
 	segment, deadline, err := d.lastDeadline()
 	if err != nil || deadline == 0 {
 		return false, unlessMissing(err)
 	}
 	for _, path := range []string{segment, d.path + endSuffix} {
-		if changed, err := changeTime(path); err != nil || changed.UnixNano() <= deadline {
+		if times, err := timesOf(path); err != nil || !times.areForeign(deadline) {
 			return false, unlessMissing(err)
 		}
 	}
-	return true, nil
+	_, err = d.fs.Stat(d.fs.PathJoin(d.path, voidName(deadline)))
+	return errors.Is(err, fs.ErrNotExist), unlessMissing(err)
+}
+
+func voidName(deadline int64) string { return strconv.FormatInt(deadline, 10) + voidSuffix }
+
+// voidDeadline durably ends the last deadline, without a write to the files that it is about.
+func (f directory) voidDeadline() error {
+	_, deadline, err := f.lastDeadline()
+	if err != nil || deadline == 0 {
+		return unlessMissing(err)
+	}
+	names, err := f.fs.List(f.path)
+	for _, name := range names {
+		if strings.HasSuffix(name, voidSuffix) && name != voidName(deadline) {
+			err = errors.Join(err, f.fs.Remove(f.fs.PathJoin(f.path, name)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, voidName(deadline)) {
+		return f.sync()
+	}
+	return f.makeMark(f.fs.PathJoin(f.path, voidName(deadline)))
 }
 
 func unlessMissing(err error) error {

@@ -11,6 +11,7 @@
 //
 //	0000000007.log     a segment: a header, then frames, then stale bytes
 //	0000000007.first   empty; says that the segments before this one are dropped
+//	<deadline>.void    empty; says that a start has ended this deadline (deadline.go)
 //	../log.end         the end of the last frame that may have been confirmed, and often a copy of it
 //
 //	header   magic and version (8) | number (4) | end of the previous segment (4) | salt (8) | CRC (4)

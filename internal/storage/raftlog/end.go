@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,7 +21,10 @@ import (
 // bad, the log's end is in doubt.
 // model/log_end.pml checks that, and journal/bugs/bug-damaged-end-file.md has the reasons.
 //
-//	slot   head | room for a copy
+// One bad sector must not cast that doubt on a whole log. So from data format 7 on, each write of a slot repeats its extent a page further on.
+// A bad slot leaves no doubt if the log reaches its spare. If that is of an earlier write, the later one was never synced.
+//
+//	slot   head | room for a copy, with the spare extent
 //	head   position (8) | size of that position's segment (4) | CRC (4) | deadline (deadline.go) | bytes of the copy (4)
 
 const (
@@ -30,6 +34,8 @@ const (
 	deadlineEnd = extentBytes + deadlineBytes
 	headBytes   = deadlineEnd + 4
 	slotBytes   = 64 << 10
+	// spareAt is where a slot has its spare extent.
+	spareAt = pageBytes
 )
 
 // An extent is how far a log has got.
@@ -52,12 +58,22 @@ func isSealed(b []byte, owner uint32) bool {
 	return crc32.Update(owner, castagnoli, b[:end]) == le.Uint32(b[end:])
 }
 
+func decodeExtent(b []byte, owner uint32) (e extent, sound bool) {
+	return extent{position(le.Uint64(b)), int(le.Uint32(b[8:]))}, isSealed(b[:extentBytes], owner)
+}
+
 // A recordedEnd is what the file says.
 type recordedEnd struct {
 	// The extent and the deadline are those of the furthest sound slot.
 	extent
 	deadline int64
 	badSlots int
+	// firstIsBad says that the file has something in its first slot, and that this is bad.
+	firstIsBad bool
+	// short says that the file has no more than one head.
+	short bool
+	// spares has the sound spare extents of the bad slots.
+	spares []extent
 	// confirmed is how far the log may have been confirmed. It is short of the extent if that slot's copy is torn.
 	confirmed extent
 	// copies has the whole ones, by where their frames start.
@@ -70,7 +86,17 @@ type recordedEnd struct {
 
 // leavesDoubt reports whether a bad slot may have had a later end than the one that was found.
 func (r recordedEnd) leavesDoubt(found position) bool {
+	if len(r.spares) == r.badSlots && !slices.ContainsFunc(r.spares, func(e extent) bool { return found < e.durable }) {
+		return false
+	}
 	return r.badSlots == 2 || r.badSlots == 1 && found <= r.durable
+}
+
+// countOneSlot is for a file from before data format 6. That may be missing or empty, since the first release had none.
+func (r *recordedEnd) countOneSlot() {
+	if r.badSlots = 0; r.firstIsBad {
+		r.badSlots = 2
+	}
 }
 
 func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
@@ -79,18 +105,24 @@ func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return r, err
 	}
-	r.copies = map[position][]byte{}
+	r.copies, r.short = map[position][]byte{}, n <= headBytes
 	var ends, tornStarts [2]position
 	for i := range 2 {
 		slot := b[i*slotBytes:][:slotBytes]
-		if !isSealed(slot[:extentBytes], owner) {
-			r.badSlots++
+		e, sound := decodeExtent(slot, owner)
+		if !sound {
+			r.badSlots, r.firstIsBad = r.badSlots+1, r.firstIsBad || i == 0 && n > 0
+			if spare, sound := decodeExtent(slot[spareAt:], owner); sound {
+				r.spares = append(r.spares, spare)
+			}
 			continue
 		}
-		e := extent{position(le.Uint64(slot)), int(le.Uint32(slot[8:]))}
-		ends[i] = e.durable
+		deadline := decodeDeadline(slot[extentBytes:deadlineEnd], headSeed(slot))
+		if ends[i] = e.durable; e == r.extent {
+			deadline = max(deadline, r.deadline)
+		}
 		if !e.shortOf(r.extent) {
-			r.extent, r.deadline, r.latest = e, decodeDeadline(slot[extentBytes:deadlineEnd], headSeed(slot)), i
+			r.extent, r.deadline, r.latest = e, deadline, i
 		}
 		if frame, sound := readCopy(slot, i, owner); sound {
 			start := e.durable - position(len(frame))
@@ -105,7 +137,7 @@ func readEnd(file io.ReaderAt, owner uint32) (r recordedEnd, err error) {
 		}
 	}
 	if n == extentBytes || n == headBytes { // It is from before data format 6, and has yet to get its second slot.
-		r.badSlots = 0
+		r.countOneSlot()
 	} else if r.badSlots > 0 {
 		r.latest = 1 - r.latest
 	} else if tornStarts[r.latest] == ends[1-r.latest] {
@@ -121,7 +153,11 @@ func headSeed(head []byte) uint32 { return le.Uint32(head[extentBytes-crcBytes:]
 type endFile struct {
 	file vfs.File
 	dater
-	oneSlot func() bool
+	oneSlot, noSpares func() bool
+	// short is as it was found, until the second slot is written. A longer file without that slot would count as cut short.
+	short bool
+	// dated is of the last write.
+	dated dating
 	// latest is the slot that was written last. Recorded is what this process has put there, if anything.
 	latest   int
 	recorded extent
@@ -140,8 +176,8 @@ func (f *endFile) open(d directory) (recordedEnd, error) {
 	}
 	r, err := readEnd(file, f.owner)
 	f.file, f.latest, f.beforeTorn, f.buffer = file, r.latest, r.beforeTorn, make([]byte, slotBytes)
-	if f.oneSlot() {
-		r.badSlots = 0
+	if f.short = r.short; f.oneSlot() {
+		r.countOneSlot()
 	}
 	return r, errors.Join(err, d.parent().sync()) // The file may be new.
 }
@@ -187,15 +223,24 @@ func (f *endFile) amend(e extent) error {
 	return f.file.SyncData()
 }
 
-// write replaces so many bytes of the latest slot.
-func (f *endFile) write(e extent, frame []byte, size int) error {
+// write replaces at least so many bytes of the latest slot.
+func (f *endFile) write(e extent, frame []byte, size int) (err error) {
+	f.short = f.short && f.latest == 0
+	spared := !f.short && !f.oneSlot() && !f.noSpares()
+	if spared {
+		size = max(size, spareAt+sectorBytes)
+	}
 	b := f.buffer[:size]
 	seal(le.AppendUint32(le.AppendUint64(b[:0], uint64(e.durable)), uint32(e.size)), f.owner)
+	if spared {
+		copy(b[spareAt:], b[:extentBytes])
+	}
 	clear(b[extentBytes:deadlineEnd])
 	le.PutUint32(b[deadlineEnd:], uint32(len(frame)))
 	putCopy(b, frame, f.latest, f.owner)
 	f.recorded = e
-	return dater{headSeed(b), f.now}.writeDated(f.file, b, f.latest*slotBytes, extentBytes)
+	f.dated, err = dater{headSeed(b), f.now}.writeDated(f.file, b, f.latest*slotBytes, extentBytes)
+	return err
 }
 
 func (f *endFile) close() error {

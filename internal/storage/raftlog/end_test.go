@@ -48,6 +48,7 @@ func TestDamageToTheLastFrameAndToTheEndFileIsReported(t *testing.T) {
 
 // The power fails in each sync of the end file, and leaves garbage in the page that was being written.
 // The log is made, reopened and given new segments, with two slots from the start or from its fourth frame on.
+// Garbage in a file's only slot cannot be told from damage: see the next test.
 func TestATornSlotIsNoDamage(t *testing.T) {
 	for _, oneSlotUntil := range []int{0, 3} {
 		files, frames, cuts := vfs.NewCrashableMem(), 0, 0
@@ -68,7 +69,7 @@ func TestATornSlotIsNoDamage(t *testing.T) {
 			after := config(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
 			after.OneEndSlot = oneSlot
 			writeFile(t, after.FS, endPath, torn)
-			if cuts++; isSuspect(mustOpen(t, after)) {
+			if cuts++; isSuspect(mustOpen(t, after)) && len(torn) > headBytes {
 				t.Errorf("a power cut in frame %d passes for damage", frames)
 			}
 			return nil
@@ -87,6 +88,41 @@ func TestATornSlotIsNoDamage(t *testing.T) {
 		}
 		if cuts < frames {
 			t.Fatalf("only %d syncs were cut", cuts)
+		}
+	}
+}
+
+// The file has one slot before data format 6, and until the first frame after the rise.
+func TestDamageToTheLastFrameAndToTheOnlySlotIsReported(t *testing.T) {
+	for _, risen := range []bool{false, true} {
+		cfg := config(vfs.NewMem())
+		cfg.OneEndSlot = func() bool { return true }
+		l := fill(t, mustOpen(t, cfg), 3)
+		appendEntry(l, make([]byte, 1000))
+		summarize(t, l)
+		flipByte(t, l.store, l.slot(l.LastIndex()).at+100)
+		writeFile(t, cfg.FS, endPath, make([]byte, headBytes))
+		if cfg.OneEndSlot = func() bool { return !risen }; !isSuspect(mustOpen(t, cfg)) {
+			t.Errorf("with the format risen (%v), the last frame passes for a torn one", risen)
+		}
+	}
+}
+
+func TestOneBadPageOfTheEndFileCastsNoDoubtOnAWholeLog(t *testing.T) {
+	for _, page := range []int{0, spareAt, slotBytes, slotBytes + spareAt} {
+		for entries := range 12 {
+			cfg := config(vfs.NewMem())
+			last := fill(t, mustOpen(t, cfg), 1+entries).LastIndex()
+			for start := range 2 {
+				b := readFile(t, cfg.FS, endPath)
+				clear(b[page:][:pageBytes])
+				writeFile(t, cfg.FS, endPath, b)
+				l := reopenLog(t, cfg)
+				if isSuspect(l.store) || l.LastIndex() != last {
+					t.Fatalf("page %d, %d entries: start %d doubts the log, which ends at %d", page/pageBytes, entries, start, l.LastIndex())
+				}
+				summarize(t, l)
+			}
 		}
 	}
 }

@@ -47,7 +47,8 @@ func (g *segment) write(frame []byte, offset, segmentBytes int, d dater) ([]byte
 			return nil, err
 		}
 	}
-	return frame, d.writeDated(g.file, frame, offset, size)
+	_, err := d.writeDated(g.file, frame, offset, size)
+	return frame, err
 }
 
 func (g *segment) padTo(size int) (err error) {
@@ -146,8 +147,11 @@ func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error
 // markFirst drops all earlier segments in one durable step. Were they dropped
 // by deleting them, a crash could bring some back, and one that went missing
 // would not be noticed.
-func (f directory) markFirst(number uint32) error {
-	file, err := f.fs.Create(f.name(number, firstSuffix), vfs.WriteCategoryUnspecified)
+func (f directory) markFirst(number uint32) error { return f.makeMark(f.name(number, firstSuffix)) }
+
+// makeMark durably makes an empty file.
+func (f directory) makeMark(path string) error {
+	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -50,8 +50,14 @@ type Config struct {
 	// Shorten, unless nil, says when the disk is so short of space that only a few segments should be kept.
 	Shorten func() bool
 	// OneEndSlot, unless nil, says when the end file is to be as before data format 6: it has one slot, and says
-	// nothing if that is missing or damaged.
-	OneEndSlot func() bool
+	// nothing if it is missing or empty. NoSpareExtents likewise says when it is to be as before data format 7.
+	OneEndSlot, NoSpareExtents func() bool
+	// VoidDeadline says that the log is not Rewritten, and that something else would now give an earlier copy of it away.
+	// Without it, a power cut in the first writes can make the log count as Rewritten.
+	VoidDeadline bool
+	// FileGone, unless nil, is called before the store fails with ErrFileGone. If the directory is still the log's own,
+	// it should call putBack, which saves the files.
+	FileGone func(path string, putBack func() error)
 	// Now, unless nil, reads the clock by which the file system dates changes, for Rewritten. Without it,
 	// writes get no deadlines.
 	Now func() time.Time
@@ -70,6 +76,7 @@ type Store struct {
 	segmentBytes int
 	retainBytes  int64
 	shorten      func() bool
+	fileGone     func(path string, putBack func() error)
 	damage       []error  // what Open found
 	outlived     bool     // see GapsOutlived
 	found        position // where Open found the log to end
@@ -82,6 +89,8 @@ type Store struct {
 	backlog  atomic.Int64
 	appended atomic.Uint64
 	dropping sync.Mutex
+	// suspected is set by Suspect.
+	suspected atomic.Bool
 
 	syncer struct {
 		sync.Mutex
@@ -123,14 +132,15 @@ func Open(cfg Config) (*Store, error) {
 		retainBytes: cmp.Or(cfg.RetainBytes, defaultRetainBytes),
 		wake:        futex.New(),
 		shorten:     cfg.Shorten,
+		fileGone:    cfg.FileGone,
 	}
 	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/UsualSegments), maxSegmentBytes))
-	s.end = endFile{dater: dater{cfg.Owner, cfg.Now}, oneSlot: cfg.OneEndSlot}
+	s.end = endFile{dater: dater{cfg.Owner, cfg.Now}, oneSlot: orNever(cfg.OneEndSlot), noSpares: orNever(cfg.NoSpareExtents)}
 	if cfg.Now == nil {
 		s.end.now = noTime
 	}
-	if cfg.OneEndSlot == nil {
-		s.end.oneSlot = func() bool { return false }
+	if cfg.VoidDeadline {
+		_ = s.directory.voidDeadline() // A full disk must not stop a start. Any other failure shows again below.
 	}
 	s.ahead.due, s.ahead.nearlyFull = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.mu.needs = map[*Log]uint32{}
@@ -138,6 +148,13 @@ func Open(cfg Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", cfg.Dir, err), s.Close())
 	}
 	return s, nil
+}
+
+func orNever(when func() bool) func() bool {
+	if when == nil {
+		return func() bool { return false }
+	}
+	return when
 }
 
 // Close closes the files. What is not yet synced is lost, as in a crash.
@@ -266,6 +283,11 @@ func (s *Store) Sync() (worked bool, err error) {
 			return false, s.fail(fmt.Errorf("writing the Raft log in %s: %w", s.directory.path, err))
 		}
 	}
+	if s.suspected.Load() {
+		if err := s.checkNames(); err != nil {
+			return false, s.fail(err)
+		}
+	}
 	for _, done := range f.done {
 		done()
 	}
@@ -317,10 +339,11 @@ func (s *Store) write(f *frame) (err error) {
 }
 
 // commit makes a frame durable that has been written, and the record of its end. If the frame has made its file longer,
-// a record that outlasted a power cut alone would show a file that is cut short, so that has to wait.
+// a record that outlasted a power cut alone would show a file that is cut short, so that has to wait. So does the record
+// of a frame that came after the last deadline, or a power cut could leave both files changed since then.
 func (s *Store) commit(reached extent, frame []byte, grown bool) error {
 	file := s.syncer.active.file
-	if grown || !s.end.canCopy(frame) {
+	if grown || !s.end.canCopy(frame) || !s.end.coversWrites() {
 		if err := file.SyncData(); err != nil {
 			return err
 		}

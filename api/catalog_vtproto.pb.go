@@ -320,6 +320,7 @@ func (m *Table) CloneVT() *Table {
 	r.NameFreedMs = m.NameFreedMs
 	r.TakenCalls = m.TakenCalls.CloneVT()
 	r.RestartedSteps = m.RestartedSteps
+	r.FormerShardsFrom = m.FormerShardsFrom
 	r.Expires = m.Expires
 	r.CreatedShards = m.CreatedShards
 	r.WantedShards = m.WantedShards
@@ -391,6 +392,11 @@ func (m *Table) CloneVT() *Table {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Steps = tmpContainer
+	}
+	if rhs := m.FormerShards; rhs != nil {
+		tmpContainer := make([]ShardID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerShards = tmpContainer
 	}
 	if rhs := m.Backups; rhs != nil {
 		tmpContainer := make([]*BackupHold, len(rhs))
@@ -1836,6 +1842,18 @@ func (this *Table) EqualVT(that *Table) bool {
 		return false
 	}
 	if this.PromotedCutMs != that.PromotedCutMs {
+		return false
+	}
+	if len(this.FormerShards) != len(that.FormerShards) {
+		return false
+	}
+	for i, vx := range this.FormerShards {
+		vy := that.FormerShards[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.FormerShardsFrom != that.FormerShardsFrom {
 		return false
 	}
 	if !this.TakenCalls.EqualVT(that.TakenCalls) {
@@ -3849,6 +3867,35 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.FormerShardsFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerShardsFrom))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.FormerShards) > 0 {
+		var pksize2 int
+		for _, num := range m.FormerShards {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.FormerShards {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.PromotedCutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedCutMs))
@@ -6648,6 +6695,16 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.PromotedCutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PromotedCutMs))
+	}
+	if len(m.FormerShards) > 0 {
+		l = 0
+		for _, e := range m.FormerShards {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.FormerShardsFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerShardsFrom))
 	}
 	if m.TakenCalls != nil {
 		l = m.TakenCalls.SizeVT()
@@ -10466,6 +10523,101 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PromotedCutMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType == 0 {
+				var v ShardID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ShardID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FormerShards = append(m.FormerShards, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FormerShards) == 0 {
+					m.FormerShards = make([]ShardID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ShardID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ShardID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FormerShards = append(m.FormerShards, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerShards", wireType)
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerShardsFrom", wireType)
+			}
+			m.FormerShardsFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerShardsFrom |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

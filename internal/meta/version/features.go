@@ -137,6 +137,8 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// FormerShards has a table list the shards that have been split or merged, to tell their tokens from those of lost shards.
+	FormerShards Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
 )

@@ -52,22 +52,6 @@ func (m *machine) lostWrite(read *wire.Read) *api.Error {
 	return nil
 }
 
-// checkTokens refuses a query of this shard's own records if a token is bad, or is of a write that the shard or an ancestor has lost.
-// It must follow a barrier. A loss always begins an era, so a write of the present one is not lost, even if it is undecided.
-func (r *reads) checkTokens(tokens []string) error {
-	demand, err := token.DemandOf(tokens, r.term.View(), r.table)
-	if demand.LaterTable {
-		return token.LostTable(r.table.Name)
-	}
-	for _, at := range demand.Positions {
-		ancestor := wire.FindAncestor(r.timelines.Ancestors, at.Shard)
-		if at.Shard == r.id && wire.ShardEraOf(r.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
-			return token.NoSuchWrite(at.Shard)
-		}
-	}
-	return err
-}
-
 // tokenOf returns the token for a write's result, which may have been copied from an ancestor.
 func (l *leader) tokenOf(result *wire.IdempotencyRecord) string {
 	shard, eras := l.id, l.timelines.Eras

@@ -126,9 +126,12 @@ func (d *definer) concerns(table *api.Table) bool {
 	fields := newer.Descriptor().Fields()
 	for i := range fields.Len() {
 		f := fields.Get(i)
-		if name := f.Name(); name != "ranges" && name != "steps" && name != "version" && name != "indexes" && name != "definitions" &&
-			!logged.Get(f).Equal(newer.Get(f)) {
-			return true
+		switch f.Name() {
+		case "ranges", "steps", "former_shards", "former_shards_from", "version", "indexes", "definitions":
+		default:
+			if !logged.Get(f).Equal(newer.Get(f)) {
+				return true
+			}
 		}
 	}
 	return false

@@ -97,7 +97,8 @@
 //	fill.go          applying what it has pulled
 //	earlyreads.go    answering reads while a merge waits for some other parent
 //	heirs.go         telling whether other shards have all of a replica's writes
-//	ancestors.go     judging the tokens of the shards that this one came from
+//	ancestors.go     which writes it has of the shards that it came from
+//	tokens.go        refusing the tokens of lost writes
 //
 // Change feeds and backups:
 //

@@ -31,6 +31,12 @@ func (r *reads) follow(req *shard.Request, s *api.ScanRequest) {
 		req.Fail(api.Errorf(api.Error_INVALID, "to follow shard %d, name a span of it and at most one position", r.id))
 		return
 	}
+	// A follower applies a cut as single writes in any order, so the changes do not show where a transaction ends.
+	if r.table.Standby.GetFollower() != 0 {
+		req.Fail(api.Errorf(api.Error_NOT_CURRENT, "table %q is on a standby, which may have part of a transaction; export it at the cluster that "+
+			"takes the writes, or restore its backup at another, or accept that with --as-read", r.table.Name).Because(api.Error_STANDBY))
+		return
+	}
 	if r.followed == nil {
 		r.followed = &followed{follow.New(r.state.Lsn), r.term.ClusterTime}
 	}

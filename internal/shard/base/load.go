@@ -68,9 +68,9 @@ func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
 	l := ld.leader
 	if len(op.Records) == 0 {
 		l.term.Barrier(req, func() {
-			if err := l.reads.checkTokens(op.Tokens); err != nil {
-				req.Fail(shard.AsError(err))
-			} else {
+			if l.closed() { // A seal may have been logged during the barrier.
+				req.Fail(l.gone())
+			} else if l.reads.acceptsTokens(req, op.Tokens) {
 				ld.reply(req)
 			}
 		})

@@ -41,8 +41,8 @@ func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
 	if err == nil && s.Span != nil && !r.ownsSpan(s.Span) {
 		err = api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", r.id)
 	}
-	if err == nil {
-		err = r.checkTokens(s.Tokens)
+	if err == nil && !r.acceptsTokens(req, s.Tokens) {
+		return
 	}
 	var pg page
 	if err == nil {
@@ -87,8 +87,7 @@ func (r *reads) query(req *shard.Request) {
 		req.Fail(err)
 		return
 	}
-	if err := r.checkTokens(req.GetQuery().Tokens); err != nil {
-		req.Fail(shard.AsError(err))
+	if !r.acceptsTokens(req, req.GetQuery().Tokens) {
 		return
 	}
 	pg, err := r.readPage(o, p)

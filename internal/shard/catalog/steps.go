@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -123,6 +124,9 @@ func (l *leader) tendSteps(e *edit, t *api.Table) {
 	}
 	for _, step := range steps[cutOver] {
 		next := e.table(t.Id)
+		if version.Has(l.ahead.Format, version.FormerShards) {
+			l.ahead.NoteFormer(next, step.Parents)
+		}
 		next.Ranges = topology.CutOver(next.Ranges, step)
 		topology.ParentIn(next, step.Parents[0].Shard).Cutover = e.version
 	}

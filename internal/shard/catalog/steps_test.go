@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,17 @@ func TestACatalogThatHasLostACutoverMakesItAgain(t *testing.T) {
 	m := beginMerging(t, 3)
 	m.sealed[m.first], m.sealed[m.second] = true, true
 	m.until("the cutover", func() bool { return topology.Has(m.orders().Ranges, m.child) })
+}
+
+func TestACutoverListsItsParentsAsFormerShards(t *testing.T) {
+	m := beginMerging(t, 3)
+	if former := m.orders().FormerShards; len(former) > 0 {
+		t.Errorf("before the cutover the former shards are %v", former)
+	}
+	m.cutsOver()
+	if orders := m.orders(); !slices.Equal(orders.FormerShards, []api.ShardID{m.first, m.second}) || orders.FormerShardsFrom != 0 {
+		t.Errorf("the table is %v", orders)
+	}
 }
 
 // One parent has lost its seal, and may have taken writes since.

@@ -50,3 +50,16 @@ func TestAFailoverEndsOnlyAFollowingThatHasMissedAChange(t *testing.T) {
 	s.Run(time.Second)
 	s.follow("ann", at).gets(api.Error_CURSOR_EXPIRED)
 }
+
+// The follower's writes name no transactions. A demoted cluster has only its own.
+func TestAStandbysChangesCannotBeFollowed(t *testing.T) {
+	s := begin(t)
+	s.table.Standby = &api.StandbyTable{}
+	s.Publish(s.table)
+	s.Run(time.Second)
+	at := s.follow("ann", nil).followed()
+	s.table.Standby.Follower = 7
+	s.Publish(s.table)
+	s.Run(time.Second)
+	s.follow("ann", at).gets(api.Error_NOT_CURRENT)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
@@ -48,6 +49,9 @@ func (r step) catchesUp() step {
 }
 
 func (r step) cutsOver() step {
+	if version.Has(r.View().Format, version.FormerShards) {
+		r.View().NoteFormer(r.table, r.Parents)
+	}
 	r.Cutover, r.table.Ranges = r.View().Version+1, topology.CutOver(r.table.Ranges, r.ReshardStep)
 	r.Publish(r.table)
 	return r

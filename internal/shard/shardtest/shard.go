@@ -390,9 +390,15 @@ func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, don
 		}
 		e.stage.queue(&Step{Kind: Answer, Reply: reply, From: e.ID, To: to, Request: req, take: func() { finish(reply) }})
 	}
+	serve := func() { callee.serve(req, e.address(), timeout, respond) }
+	if req.GetCatalog().GetRead() != nil {
+		serve = func() {
+			respond(&wire.Reply{Result: &wire.Reply_Catalog{Catalog: &wire.CatalogReply{Delta: e.stage.view.Whole()}}})
+		}
+	}
 	send = func() {
 		if !finished && !e.dead {
-			e.stage.queue(&Step{Kind: Send, From: e.ID, To: to, Request: req, take: func() { callee.serve(req, e.address(), timeout, respond) }})
+			e.stage.queue(&Step{Kind: Send, From: e.ID, To: to, Request: req, take: serve})
 		}
 	}
 	send()

@@ -71,7 +71,7 @@ func (ld *loader) serve(req *shard.Request, op *api.LoadRequest) {
 			if l.closed() { // A seal may have been logged during the barrier.
 				req.Fail(l.gone())
 			} else if l.reads.acceptsTokens(req, op.Tokens) {
-				ld.reply(req)
+				l.checkFollowersTokens(req, op, func() { ld.reply(req) })
 			}
 		})
 		return

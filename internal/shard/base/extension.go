@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -72,12 +73,17 @@ func (ls *lessor) allLeasesOver() bool {
 	return ls.end.logged && now >= max(grantsOverAt, ls.end.overAt)
 }
 
+// askToEndLeases first passes a barrier. A leader without a majority can commit nothing, and so needs no end. It could not
+// grant again either, so its end would fail every page that has one of its rows, for as long as it is stalled.
 func (ls *lessor) askToEndLeases() {
-	l, end := ls.leader, &ls.end
-	if end.asking {
-		return
+	if !ls.end.asking {
+		ls.end.asking = true
+		ls.leader.term.Barrier(&shard.Request{Request: &wire.Request{}}, ls.callCatalog)
 	}
-	end.asking = true
+}
+
+func (ls *lessor) callCatalog() {
+	l, end := ls.leader, &ls.end
 	ask, askedAt := &wire.CatalogRequest{Op: &wire.CatalogRequest_EndLeases{EndLeases: true}}, l.term.Now()
 	l.term.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: ask}}, endLeasesTimeout, func(reply *wire.Reply) {
 		answer := reply.GetCatalog()

@@ -161,6 +161,10 @@ func (ls *lessor) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 		done()
 		return
 	}
+	if l.term.MissesMajority() { // The write cannot commit, and its mark would fail the row's pages until the shard is back.
+		l.term.After(markRetry, func() { ls.mark(w, leave, f, done) })
+		return
+	}
 	w.intend(leave)
 	holder := f.holder
 	if w.standing.covers(f) {

@@ -30,6 +30,8 @@ type Shard struct {
 	View *topology.View
 	// VoterLags says that one of its voters is down or far behind.
 	VoterLags bool
+	// FollowersDown says that its leader has noticed the loss of both.
+	FollowersDown bool
 	// Suspended is how much further its wall clock has run than its monotonic one.
 	Suspended time.Duration
 	// Disk, if set, is what its leader is told of a full disk.
@@ -391,7 +393,9 @@ func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, don
 		e.stage.queue(&Step{Kind: Answer, Reply: reply, From: e.ID, To: to, Request: req, take: func() { finish(reply) }})
 	}
 	send = func() {
-		if !finished && !e.dead {
+		if to == api.CatalogShard {
+			respond(&wire.Reply{Result: &wire.Reply_Catalog{Catalog: e.stage.Catalog(e.ID, req.GetCatalog())}})
+		} else if !finished && !e.dead {
 			e.stage.queue(&Step{Kind: Send, From: e.ID, To: to, Request: req, take: func() { callee.serve(req, e.address(), timeout, respond) }})
 		}
 	}
@@ -427,6 +431,8 @@ func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
 func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
 
 func (t *term) VotersKeepUp() bool { return !t.VoterLags }
+
+func (t *term) MissesMajority() bool { return t.FollowersDown }
 
 func (t *term) HasReplicaDown(id api.ShardID) bool {
 	other := t.stage.shards[id]

@@ -56,6 +56,8 @@ func (s *Step) Take() { s.take() }
 
 // Stage holds some shards, and all that is under way between them.
 type Stage struct {
+	// Catalog answers the shards' calls to the catalog. Only those of a table with ExtendsLeases make any.
+	Catalog func(from api.ShardID, req *wire.CatalogRequest) *wire.CatalogReply
 	// ClockError is how far the cluster's time is ahead of a clock that is right.
 	ClockError time.Duration
 	// Disputed is the part of that which too few clocks agree on.

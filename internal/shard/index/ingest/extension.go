@@ -48,6 +48,8 @@ type extension struct {
 	proven       *proven
 	grantedAfter catalogVersion
 	sources      []api.ShardID
+	// span is nil for the lease of one source.
+	span *span
 }
 
 type extending struct {
@@ -80,12 +82,12 @@ func (in *Ingester) dueExtensions(now time.Duration) (due []extension) {
 	}
 	for s := range in.active() {
 		if isDue(&s.proven) {
-			due = append(due, extension{&s.proven, s.proven.grantedAfter, []api.ShardID{s.shard}})
+			due = append(due, extension{&s.proven, s.proven.grantedAfter, []api.ShardID{s.shard}, nil})
 		}
 	}
 	for _, sp := range in.spans {
 		if sp.quiet > 0 && isDue(&sp.proven) {
-			due = append(due, extension{&sp.proven, sp.proven.grantedAfter, sp.shards})
+			due = append(due, extension{&sp.proven, sp.proven.grantedAfter, sp.shards, sp})
 		}
 	}
 	return due
@@ -106,9 +108,12 @@ func (in *Ingester) extendLeases() {
 		unextended := slices.Sorted(slices.Values(reply.GetCatalog().Unextended))
 		isUnextended := func(id api.ShardID) bool { _, found := slices.BinarySearch(unextended, id); return found }
 		for _, e := range due {
+			if e.span != nil && e.proven.grantedAfter == e.grantedAfter {
+				e.span.leaveOut(isUnextended)
+			}
 			switch p := e.proven; {
 			case p.grantedAfter != e.grantedAfter: // The source has spoken meanwhile.
-			case slices.ContainsFunc(e.sources, isUnextended):
+			case e.span == nil && isUnextended(e.sources[0]):
 				p.grantedAfter = catalogVersion{}
 			case sent.Monotonic > p.granted.Monotonic:
 				p.granted, in.overallOutdated = sent, true
@@ -118,4 +123,14 @@ func (in *Ingester) extendLeases() {
 			}
 		}
 	})
+}
+
+// leaveOut keeps some sources out of the extension of a span's lease. They keep that lease as it is, and the others go on sharing it.
+func (sp *span) leaveOut(refused func(api.ShardID) bool) {
+	for i, quiet := range sp.isQuiet {
+		if s := sp.sources[i]; quiet && refused(s.shard) {
+			s.stir()
+			s.proven.grantedAfter = catalogVersion{}
+		}
+	}
 }

@@ -20,4 +20,5 @@ None changes the rule that `model/extension.pml` checks: the first and the last 
 - It was not run among 36 nodes.
 
 **Test.** `TestASourceWithoutAMajorityEndsNoLeases`, `TestAQuietSourceIsExtendedThoughAnotherOfItsSpanHasEndedItsLeases` and
-`TestALeaderThatHasLostItsFollowersMarksNoRow`, which all failed before. The second has a planted bug.
+`TestALeaderThatHasLostItsFollowersMarksNoRow`, which all failed before. `TestAQuietSourceThatHasEndedItsLeasesSharesNoExtension` catches the planted bug of the second.
+Its first form did not: by the time that it looked, the sources had left the span anyway.

@@ -50,19 +50,29 @@ func TestASourceWithoutAMajorityEndsNoLeases(t *testing.T) {
 	s.expect(slices.Contains(*ended, s.home("ann").ID), "with its majority it must end them, to do without the index")
 }
 
-func TestAQuietSourceIsExtendedThoughAnotherOfItsSpanHasEndedItsLeases(t *testing.T) {
+// silentSpan has the index hear nothing more from its sources, one of which has just ended its leases.
+func silentSpan(t *testing.T, endedAt string, test func(s *scenario, orders build)) {
 	summarized(t, func(s *scenario, orders build) {
 		ended := s.offerExtensions()
 		orders.staysFresh("ann", "bob")
-		*ended = append(*ended, s.home("cat").ID)
+		*ended = append(*ended, s.home(endedAt).ID)
 		s.Hold(func(step *shardtest.Step) bool { return changes(step) || sent(aggregate)(step) || sent(check)(step) })
+		test(s, orders)
+	})
+}
+
+func TestAQuietSourceIsExtendedThoughAnotherOfItsSpanHasEndedItsLeases(t *testing.T) {
+	silentSpan(t, "cat", func(s *scenario, orders build) {
 		for range 12 {
 			s.Run(500 * time.Millisecond)
 			orders.list().shows("ann", "bob")
 		}
+	})
+}
 
-		*ended = append(*ended, s.home("bob").ID)
-		s.Run(wire.SourceLeaseTime + time.Second)
+func TestAQuietSourceThatHasEndedItsLeasesSharesNoExtension(t *testing.T) {
+	silentSpan(t, "bob", func(s *scenario, orders build) {
+		s.Run(wire.SourceLeaseTime + moment)
 		orders.list().waits(tick) // Bob's source may commit unmarked by now.
 	})
 }

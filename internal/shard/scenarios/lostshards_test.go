@@ -17,6 +17,10 @@ import (
 // judges shows tokens to a record's shard in each request that can carry them: a query, a scan, and the question of an import or a standby.
 func (s *scenario) judges(id string, want api.Error_Code, tokens ...string) {
 	s.t.Helper()
+	s.Catalog = func(api.ShardID, *wire.CatalogRequest) *wire.CatalogReply {
+		s.expect(want != ok, "the shard asks the catalog about good tokens")
+		return &wire.CatalogReply{Delta: s.View().Whole()}
+	}
 	span := &api.HashSpan{First: s.hash(id), Last: s.hash(id)}
 	for _, req := range []*wire.Request{
 		{Op: &wire.Request_Query{Query: &api.QueryRequest{Match: keyOf(id), Tokens: tokens}}},
@@ -99,9 +103,7 @@ func TestTheTokensOfOtherShardsPassAfterAPowerCut(t *testing.T) {
 		s.replaceHome("bob")
 		s.BeginCatalogEra()
 		powerCut(s.home("ann"))
-		held := s.Hold(sent(func(r *wire.Request) bool { return r.GetCatalog() != nil }))
 		s.judges("ann", ok, tokens...)
-		held.Release()
 	}
 }
 

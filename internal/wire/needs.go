@@ -114,3 +114,11 @@ func (r *Request) Class() cause.Class {
 	}
 	return cause.Maintenance
 }
+
+// Rows returns what a step of a lookup counts for at its caller's gate: the rows that it reads, or one for a bucket's part of a page.
+func (r *Request) Rows() int {
+	if r.GetBucket() != nil {
+		return 1
+	}
+	return len(r.GetRead().GetKeys())
+}

@@ -16,14 +16,15 @@ import (
 // The call sees that answer only once an attestation has borne the proviso out. That takes two hops.
 //
 // If the follower is late or disagrees, the other is asked, and the first is shunned for a while. If that does not help
-// either, the answer is thrown away, and the call's further tries leave it to the leader to make its round.
+// either, the answer is thrown away, and the call's further tries leave it to the leader to make its round. So do the
+// queries that follow, for a while, if they would ask the same followers. Whatever made these late would have each of them run twice.
 
 const (
 	// An attestation is late once it has taken twice as long as the leader's answer, and this much more.
 	attestationSlack = 2 * time.Millisecond
 	// The answer is thrown away after as long again, and this much more.
 	attestationPatience = 25 * time.Millisecond
-	shunFor             = 5 * time.Second
+	shunFor, restFor    = 5 * time.Second, 2 * time.Second
 )
 
 // inquiry is one query's business with the followers. Links and the timer may keep it after the call has ended.
@@ -60,8 +61,11 @@ func (k *call) inquire(t router.Try) api.ReplicaID {
 		first, second, rank = second, first, other
 	}
 	if rank == router.Never {
-		k.stripe.flushLater(d.link(first.Node).prepare(k.routed.Shard))
-		k.stripe.flushLater(d.link(second.Node).prepare(k.routed.Shard))
+		for _, follower := range [...]api.NodeID{first.Node, second.Node} {
+			if !d.isLocal(follower) {
+				k.stripe.flushLater(d.link(follower).prepare(k.routed.Shard))
+			}
+		}
 		return 0
 	}
 	q := &inquiry{owner: d, shard: k.routed.Shard, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, asked: 1}
@@ -80,11 +84,13 @@ func (k *call) inquire(t router.Try) api.ReplicaID {
 
 // rankAsAttester is lower for a better node, and router.Never for one that cannot be asked at once.
 func (d *Dispatcher) rankAsAttester(node api.NodeID, now time.Duration) time.Duration {
-	if d.isLocal(node) {
-		return 0
-	}
 	l := d.link(node)
-	if l.open.Load() == nil || l.suspect.Load() {
+	switch {
+	case now < time.Duration(l.restsUntil.Load()):
+		return router.Never
+	case d.isLocal(node):
+		return 0
+	case l.open.Load() == nil, l.suspect.Load():
 		return router.Never
 	}
 	return max(time.Duration(l.shunnedUntil.Load()), now)
@@ -137,6 +143,9 @@ func (q *inquiry) step(now time.Duration) (dueAt time.Duration) {
 	q.mu.Unlock()
 	if !holds {
 		answer = event{node: answer.node, id: answer.id, unproven: true}
+		for _, follower := range q.followers {
+			q.owner.link(follower.Node).restsUntil.Store(int64(now + restFor))
+		}
 	}
 	k.replied(answer)
 	return router.Never

@@ -63,8 +63,8 @@ type link struct {
 	avoidAt time.Duration
 	// spokeAt is used only in a main link: see nodeSpokeAt.
 	spokeAt atomic.Int64
-	// Until shunnedUntil the node is the last to be asked for attestations.
-	shunnedUntil atomic.Int64
+	// Until shunnedUntil the node is the last to be asked for attestations. Until restsUntil it is not asked at all.
+	shunnedUntil, restsUntil atomic.Int64
 
 	mu sync.Mutex
 	// hangUp ends the connection, and is nil while there is none.

@@ -13,8 +13,9 @@ import (
 const (
 	// MaxTries bounds the tries that a call has out at once: one at each of five replicas, and one forwarded.
 	MaxTries = 6
-	// resendAfter is when a try that may have been lost without notice is sent to the leader again.
-	resendAfter = 700 * time.Millisecond
+	// resendAfter is when a try that may have been lost without notice is sent to the leader again. A live node that has not
+	// answered the copy either is more likely slow than lossy, so the pause then doubles, up to so many times.
+	resendAfter, maxResendDoublings = 700 * time.Millisecond, 2
 )
 
 // Request is the driver's side of a call. Only Done may call the router.
@@ -75,6 +76,8 @@ type progress struct {
 	inDoubt bool
 	// redirects counts the supposed leaders that have refused it, and pauses and refusals the answers that did not end it.
 	redirects, pauses, refusals int
+	// resends counts the tries that a live leader has left unanswered.
+	resends int
 	// setback is the latest reason why there is no answer yet.
 	setback, result *api.Error
 	space           [MaxTries]Try
@@ -98,6 +101,9 @@ type Try struct {
 
 // Hop returns the node that the try is sent to.
 func (t Try) Hop() api.NodeID { return cmp.Or(t.Via, t.Node) }
+
+// ToLeader reports whether the try is for the supposed leader.
+func (t Try) ToLeader() bool { return t.toLeader }
 
 // Tries returns the tries that are out. It is valid until the router is next called.
 func (c *Call) Tries() []Try { return c.tries }
@@ -123,7 +129,12 @@ func (r *Router) advance(c *Call) {
 	if c.ended {
 		return
 	}
-	r.withdraw(c, func(t Try) bool { return r.now >= t.resendAt })
+	r.withdraw(c, func(t Try) bool {
+		if r.now >= t.resendAt && t.toLeader && t.Via == 0 && r.cluster.Health(t.Node) == Up {
+			c.resends++
+		}
+		return r.now >= t.resendAt
+	})
 	if r.now >= c.deadline || len(c.tries) == 0 && r.now >= c.lastSend {
 		r.end(c, c.TimedOut())
 		return
@@ -233,7 +244,7 @@ func (r *Router) send(c *Call, t Try) *api.Error {
 	case !r.policy.Lossy && t.Via == 0:
 		t.resendAt = Never
 	case t.toLeader:
-		t.resendAt = r.now + c.Dwell + resendAfter
+		t.resendAt = r.now + c.Dwell + resendAfter<<min(c.resends, maxResendDoublings)
 	default:
 		t.resendAt = r.now + r.policy.SlowAfter
 	}

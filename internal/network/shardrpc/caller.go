@@ -54,7 +54,7 @@ type call struct {
 	done     func(*wire.Reply)
 	reply    *wire.Reply // the latest
 	sent     bool
-	check    *check // nil unless the only try so far is that of a read
+	check    *check // nil unless a read's first leader may leave the round to this caller
 	// forwardedUntil is set if this is a client's try, which the router never sees.
 	forwardedUntil time.Duration
 	parent         Parent // nil unless it is in forClients
@@ -124,6 +124,9 @@ func (r *Caller) Receive(from api.NodeID, e *wire.Envelope) {
 // Idle reports whether no call is open, so that Tick has nothing to do.
 func (r *Caller) Idle() bool { return len(r.open) == 0 }
 
+// IsOut reports whether a shard's calls are waiting for a leader to be found.
+func (r *Caller) IsOut(shard api.ShardID) bool { return r.router.IsOut(shard) }
+
 // HealthChanged says that a node has gone down, is suspected, or has come back.
 func (r *Caller) HealthChanged(node api.NodeID) { r.router.HealthChanged(node, r.lane.Now()) }
 
@@ -146,8 +149,6 @@ func (c *call) answered(answer router.Answer, reply *wire.Reply) {
 func (c *call) Send(t router.Try) (uint64, *api.Error) {
 	if !c.sent && c.envelope.GetRequest().OnlyReads() {
 		c.askFollowers(t.Node)
-	} else {
-		c.stopChecking()
 	}
 	c.sent = true
 	for _, out := range c.Tries() {
@@ -155,7 +156,7 @@ func (c *call) Send(t router.Try) (uint64, *api.Error) {
 			node.Missed(out.Hop())
 		}
 	}
-	c.caller.node.Send(t.Node, c.envelope)
+	c.caller.node.Send(t.Node, c.envelopeFor(t))
 	return 0, nil
 }
 

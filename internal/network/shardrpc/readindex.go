@@ -94,9 +94,15 @@ func (c *call) weigh() {
 	}
 }
 
-// stopChecking leaves it to whichever leader is asked next to confirm itself.
-func (c *call) stopChecking() {
-	if e := c.envelope; c.check != nil {
-		c.check, c.envelope = nil, &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body}
+// envelopeFor returns what a try sends. The check goes on beside probes, and beside copies to a leader that has yet
+// to answer, or its answer would be wasted. Any other leader must confirm itself, and so must that one if it is asked again.
+func (c *call) envelopeFor(t router.Try) *wire.Envelope {
+	e, check := c.envelope, c.check
+	if !e.CallerChecks || check != nil && t.Node == check.leader && check.leadership == nil {
+		return e
 	}
+	if check != nil && (t.Node == check.leader || t.ToLeader()) {
+		c.check = nil
+	}
+	return &wire.Envelope{ToShard: e.ToShard, FromShard: e.FromShard, Call: e.Call, Body: e.Body}
 }

@@ -45,6 +45,8 @@ const (
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
+	// It leaves lookups one part in so many of what the lane has lately carried. A part of what is offered would grow with the crowd.
+	leastShare = 10
 	// It is lifted once it is so many times what is offered.
 	ample = 1.25
 	// Between ticks, no more than so many times the quota may queue for the lane.
@@ -191,7 +193,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	if c.helpless < overloadTicks && !shedsLookups {
 		c.quota = max(c.quota, c.lookups.offered)
 	}
-	c.quota = max(c.quota, c.lookups.offered/10)
+	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, fewOpen))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
 }

@@ -94,7 +94,7 @@ func TestTheExcessOfWritesIsShedAndNoneOnceTheLoadHasFallen(t *testing.T) {
 }
 
 func TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem(t *testing.T) {
-	c := newCrowd()
+	c := accustomed()
 	for range 100 {
 		if c.offer(1, 500, always(time.Second)); c.lookups < 500 && c.writes > 0 {
 			t.Fatal("a lookup is refused while writes are taken")
@@ -102,6 +102,20 @@ func TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem(t *testing.T) {
 	}
 	if c.lookups < 25 || c.lookups > 75 {
 		t.Errorf("%d of 500 lookups are served at worst, want about 50", c.lookups)
+	}
+}
+
+func TestALaneThatIsFarBehindTakesNoMoreFromALargerCrowd(t *testing.T) {
+	for _, each := range []int{1000, 10_000} {
+		c, taken := accustomed(), 0
+		c.offer(60, each, always(time.Second))
+		for range 10 {
+			c.offer(1, each, always(time.Second))
+			taken += c.lookups
+		}
+		if taken < 10*50 || taken > 10*150 {
+			t.Errorf("of %d lookups a tick it takes %d, want a tenth of the 1000 requests that it has carried", each, taken/10)
+		}
 	}
 }
 

@@ -57,6 +57,13 @@ type endpoint struct {
 	local   []*wire.Envelope
 	// answered has the bytes of large answers to reads in this tick, by node.
 	answered map[api.NodeID]int
+	// serving has the calls to the lane's shards that have yet to be answered.
+	serving map[callID]*shard.Request
+}
+
+type callID struct {
+	node   api.NodeID
+	number uint64
 }
 
 // batch is the frame that a turn is filling for one node.
@@ -92,6 +99,7 @@ func (d *batch) reset() {
 
 func newEndpoint(h *Host, lane int, owner sched.Owner) *endpoint {
 	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}, answered: map[api.NodeID]int{}}
+	p.serving = map[callID]*shard.Request{}
 	loop, network := h.loopOf(lane)
 	p.number, p.network = len(h.endpoints), network
 	p.lane = loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
@@ -239,14 +247,24 @@ func (p *endpoint) meter(to api.NodeID, answer *wire.Envelope, account uint64) {
 
 func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 	var req *shard.Request
-	if e.Call == 0 {
+	switch {
+	case e.Call == 0:
 		req = p.newRequest(from, e, func(*wire.Reply) {})
-	} else {
+	case p.isServing(from, e):
+		return
+	default:
 		req = p.newCall(from, e)
 	}
 	if req.Account == 0 || req.Reserve(p.lane.Rand(), e.SizeVT()) {
 		p.serve(e.ToShard, req)
 	}
+}
+
+// isServing reports whether an envelope is a copy of a call whose answer is still to come. A caller cannot
+// tell a slow shard from a lost frame. If every copy were served, a long queue would multiply its own work.
+func (p *endpoint) isServing(from api.NodeID, e *wire.Envelope) bool {
+	held := p.serving[callID{from, e.Call}]
+	return held != nil && held.CallerChecks == e.CallerChecks && p.lane.Now() < held.Deadline
 }
 
 func (p *endpoint) newRequest(from api.NodeID, e *wire.Envelope, respond func(*wire.Reply)) *shard.Request {
@@ -257,7 +275,11 @@ func (p *endpoint) newRequest(from api.NodeID, e *wire.Envelope, respond func(*w
 
 // newCall is for a request that awaits an answer. Most get none, and are spared what this allocates.
 func (p *endpoint) newCall(from api.NodeID, e *wire.Envelope) (req *shard.Request) {
-	return p.newRequest(from, e, func(reply *wire.Reply) {
+	id := callID{from, e.Call}
+	req = p.newRequest(from, e, func(reply *wire.Reply) {
+		if p.serving[id] == req {
+			delete(p.serving, id)
+		}
 		answer := wire.NewAnswer(reply)
 		answer.ToShard, answer.FromShard, answer.Call = e.FromShard, e.ToShard, e.Call
 		answer.Urgent = req.Priority() == wire.Urgent
@@ -267,4 +289,8 @@ func (p *endpoint) newCall(from api.NodeID, e *wire.Envelope) (req *shard.Reques
 		}
 		p.Send(from, answer)
 	})
+	if e.ToShard != 0 { // A replica answers every request by its deadline. The node's agent need not.
+		p.serving[id] = req
+	}
+	return req
 }

@@ -367,6 +367,22 @@ func (e env) ClusterTime() time.Time      { return e.r.set.ClusterTime() }
 
 func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 
+func (e env) FanOut(req *shard.Request, rows int, work func()) {
+	gate := e.r.set.Lane.Gate
+	req.Timeline.Await(shard.AwaitsShards, e.r.set.Lane)
+	gate.Join(req.AtGate(e, rows, func(hold sched.Hold) {
+		if req.Answered() {
+			e.resumeWith(req, work)
+			gate.Release(hold)
+			return
+		}
+		e.Share(req, func() { // If the term ends first, the hold lapses.
+			work()
+			gate.Release(hold)
+		})
+	}))
+}
+
 func (e env) Share(req *shard.Request, work func()) {
 	share, link := &e.r.set.Lane.Reads, uint32(req.From.Node)
 	if req.Writes() {
@@ -419,7 +435,12 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	}
 	e.r.countLoad(req)
 	parent.Timeline.Await(shard.AwaitsShards, e.r.set.Lane)
+	var hold sched.Hold
+	if !e.r.set.Caller.IsOut(to) { // A call that only waits for a leader is no load.
+		hold = e.r.set.Lane.Gate.Hold(req.Rows())
+	}
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
+		e.r.set.Lane.Gate.Release(hold)
 		if e.resume() {
 			e.Charge(parent, func() { done(reply) })
 		}

@@ -202,6 +202,7 @@ func TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing(t *testing.T) {
 	fetches := s.Hold(sent(fetch))
 	s.Run(wire.SourceLeaseTime + tick)
 	checks := s.Hold(sent(check))
+	orders.shard().Gate().Limit = 4 * len(ids)
 	var pages []*call
 	for range 30 {
 		pages = append(pages, orders.list())

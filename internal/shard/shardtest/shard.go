@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -60,7 +61,8 @@ type Shard struct {
 	leader   *term               // nil between a crash and an election
 	follower *replica
 	reader   shard.Reader // the follower's
-	parked   []func()     // calls that wait for an election
+	gate     *sched.Gate
+	parked   []func() // calls that wait for an election
 	requests []weak.Pointer[shard.Request]
 }
 
@@ -345,6 +347,26 @@ func (e *env) Share(_ *shard.Request, work func()) {
 	}
 }
 
+func (e *env) FanOut(req *shard.Request, rows int, work func()) {
+	gate := e.Gate()
+	gate.Join(req.AtGate(e, rows, func(hold sched.Hold) {
+		if !e.dead {
+			e.Share(req, func() {
+				work()
+				gate.Release(hold)
+			})
+		}
+	}))
+}
+
+// Gate returns that of the shard's lane, which it has to itself.
+func (sh *Shard) Gate() *sched.Gate {
+	if sh.gate == nil {
+		sh.gate = sched.NewGate(&env{Shard: sh}, func(f func()) { sh.stage.after(0, f) })
+	}
+	return sh.gate
+}
+
 func (e *env) MayHaveForgotten(since []*wire.Incarnation) bool {
 	return !slices.EqualFunc(e.vector, since, (*wire.Incarnation).EqualVT)
 }
@@ -366,7 +388,11 @@ func (e *env) After(d time.Duration, f func()) {
 
 // CallFor loses every cancel, as the network may.
 func (e *env) CallFor(_ *shard.Request, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
-	e.Call(to, req, timeout, done)
+	hold := e.Gate().Hold(req.Rows())
+	e.Call(to, req, timeout, func(reply *wire.Reply) {
+		e.Gate().Release(hold)
+		done(reply)
+	})
 }
 
 // Call repeats a request only after a failover. If the test loses it, it times out.
@@ -433,6 +459,7 @@ func (t *term) HasReplicaDown(id api.ShardID) bool {
 func (t *term) tick() {
 	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {
 		t.tick()
+		t.Gate().Tick()
 		t.Tick()
 		if t.leader == t && t.Now()%time.Second < shard.TickInterval {
 			t.append(save)

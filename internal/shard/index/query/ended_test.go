@@ -16,19 +16,11 @@ func endedAndOpen() (ended, open *shard.Request) {
 	return ended, shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(*wire.Reply) {})
 }
 
-func TestTheQueueOfUnleasedPagesKeepsNoneThatHaveEnded(t *testing.T) {
-	ended, open := endedAndOpen()
-	s := &Server{}
-	s.unleased.waiting = []unleasedScan{{req: ended}, {req: open}}
-	if s.Tick(); len(s.unleased.waiting) != 1 || s.unleased.waiting[0].req != open {
-		t.Errorf("for one open request %d wait", len(s.unleased.waiting))
-	}
-}
-
 // still is a replica at which no time passes.
 type still struct{ shard.Replica }
 
 func (still) After(time.Duration, func()) {}
+func (still) Now() time.Duration          { return 0 }
 func (still) Adopt(*shard.Request)        {}
 
 func TestACoalescedPageKeepsNoRequestsThatHaveEnded(t *testing.T) {

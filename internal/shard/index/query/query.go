@@ -17,7 +17,7 @@
 //	departures.go  the rows that have just left for other values
 //	walk.go      noticing the rows that move across a walk's cursor
 //	large.go     reading pages of large records one at a time, with rests
-//	unleased.go  pages that take turns while leases are missing
+//	costly.go    pages that wait for room to read at other shards
 //	scatter.go   scatter-gather over the buckets of a spread value
 //	coalesce.go  one answer for identical queries, and relays
 //	standstill.go  queries at a leader that cannot commit
@@ -116,9 +116,10 @@ type Server struct {
 
 	windows windows
 	// relays is how many the value has whose page was last relayed here.
-	relays   uint32
-	large    map[uint64]*largeScans // by account
-	unleased unleasedScans
+	relays uint32
+	large  map[uint64]*largeScans // by account
+	// atGate counts the costly pages that have yet to begin.
+	atGate int
 	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
@@ -139,14 +140,14 @@ type Server struct {
 func NewLeader(s *state.State, term shard.Term, entries Entries, hotspots Hotspots, options Options) *Server {
 	return &Server{
 		state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options,
-		windows: windows{}, large: map[uint64]*largeScans{}, departures: departures{since: term.Now()},
+		large: map[uint64]*largeScans{}, departures: departures{since: term.Now()},
 		watches: watches{byID: map[uint64]*watch{}},
 	}
 }
 
 // NewFollower makes the Server of a replica for the times when it does not lead. It is called with Read.
 func NewFollower(s *state.State, env shard.Replica, options Options) *Server {
-	return &Server{state: s, env: env, options: options, windows: windows{}}
+	return &Server{state: s, env: env, options: options}
 }
 
 // Serve answers a query from a client, from a relay, or from the first bucket of a spread value.
@@ -200,7 +201,6 @@ func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
 // Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
 func (s *Server) Tick() {
 	s.checks, s.ticks = 0, s.ticks+1
-	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
 	s.dropEndedTotals()
 	s.dropLateWatches()
 	if len(s.departures.all) > 0 {
@@ -263,7 +263,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks || s.queuedScans >= manyQueuedScans
+	strained := s.entries.Expensive() || s.atGate > 0 || s.checks >= manyChecks || s.queuedScans >= manyQueuedScans
 	// A total needs all of its own time, which a shared page may not have.
 	// Queries with tokens share one only if they must, since each then waits for the others' writes.
 	if p.Total || !strained && (width == 1 || len(p.positions) > 0 && s.hotspots.Relays(p.Value) == 0) {
@@ -275,7 +275,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 		window /= relayedDivisor
 	}
 	window = max(window, time.Duration(s.checks)*windowPerCheck)
-	if len(s.unleased.waiting) > 0 {
+	if s.atGate > 0 {
 		window = maxWindow
 	}
 	s.noteTokens(req, p, s.entries.Lag)

@@ -105,8 +105,8 @@ func (d *Dispatcher) suspected(node api.NodeID) {
 func (d *Dispatcher) avoid(node api.NodeID) {
 	for i := range d.stripes {
 		s := &d.stripes[i]
-		s.lock(nil)
-		s.router.Avoid(node, func(shard api.ShardID) bool { return d.stripeOf(shard) == s })
+		now := s.lock(nil)
+		s.router.Avoid(node, func(shard api.ShardID) bool { return d.stripeOf(shard) == s }, now)
 		s.unlock()
 	}
 }

@@ -35,7 +35,7 @@ type Answer struct {
 	Err       *api.Error
 	// Follower says that it may have come from a replica that does not lead.
 	Follower bool
-	// Leader, unless 0, is the node that such a replica has named.
+	// Leader, unless 0, is the node that such a replica has named. A leader that is overloaded names itself.
 	Leader api.NodeID
 }
 
@@ -58,7 +58,7 @@ func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 			rt.leader = a.Leader
 		}
 		anyReplicaSaysSo := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
-		fromLeader := a.Node == rt.leader || !a.Follower && a.Leader == 0 && !anyReplicaSaysSo
+		fromLeader := a.Node == rt.leader || a.Node == a.Leader || !a.Follower && a.Leader == 0 && !anyReplicaSaysSo
 		if try.toLeader && a.Err == nil && try.sentAt < c.slowAt && now >= c.slowAt && c.redirects == 0 {
 			r.slowAfter.FalseAlarm(now)
 		}

@@ -64,14 +64,14 @@ type progress struct {
 	// Nothing is sent to the leader before pausedUntil, nor to anyone after lastSend.
 	slowAt, pausedUntil, lastSend, deadline time.Duration
 	// probedAt is when it began, or last served as a probe.
-	probedAt time.Duration
+	began, probedAt time.Duration
 	// dueAt is the earliest of the times, the tries' included, that have yet to come.
 	dueAt time.Duration
 	// heapAt and waitingAt are its places in Router.open and in route.waiting, or -1.
 	heapAt, waitingAt int
 
 	// parked keeps the call from the leader until its route has news.
-	parked, hedged, ended bool
+	parked, hedged, probed, ended bool
 	// inDoubt says that a try which is no longer out may have been received.
 	inDoubt bool
 	// redirects counts the supposed leaders that have refused it, and pauses and refusals the answers that did not end it.
@@ -219,6 +219,9 @@ func (r *Router) sendToFollowers(c *Call, n int) {
 			node := members[(after+1+i)%len(members)].Node
 			via := r.cluster.Via(node)
 			if node == c.route.leader || c.find(node, via) >= 0 || (via == 0 && r.cluster.Health(node) >= Suspect) != suspects {
+				continue
+			}
+			if r.avoids(node, members) {
 				continue
 			}
 			if r.send(c, Try{Node: node, Via: via}) == nil {

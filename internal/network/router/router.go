@@ -18,6 +18,7 @@
 //	call.go     what one call does next
 //	answer.go   what the end of a try means, writes in doubt included
 //	search.go   the leader cache, and the calls that wait for a leader
+//	budget.go   how many probes a client may send, and to whom
 //	relocate.go calls whose shard has been split, merged or dropped
 //	forward.go  tries that go by way of another node
 package router
@@ -77,6 +78,8 @@ type Policy struct {
 	OutageProbeInterval time.Duration
 	// ProbeLive probes for a slow call even if the leader's node is Up, since it may be cut off from its followers.
 	ProbeLive bool
+	// Budgeted has the calls earn their probes. It is for drivers of which there may be any number.
+	Budgeted bool
 	// Bypass reaches a leader that does not answer by way of a replica that names it. Nodes have detours instead.
 	Bypass bool
 	// AnyNode reaches a shard none of whose replicas answers by way of some other node. A gateway has its own node for that.
@@ -85,7 +88,8 @@ type Policy struct {
 
 // ClientPolicy is for an application's requests, over connections that report what they lose.
 var ClientPolicy = Policy{
-	Persistent: true, ProbeLive: true, Bypass: true, AnyNode: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
+	Persistent: true, ProbeLive: true, Budgeted: true, Bypass: true, AnyNode: true,
+	SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
 	SlowStep: 25 * time.Millisecond, MaxSlowExtra: 350 * time.Millisecond,
 }
 
@@ -105,6 +109,7 @@ type Router struct {
 	ended []*Call
 	leaderCache
 	forwarding
+	budget
 }
 
 // New makes a router that knows no leader yet.
@@ -112,7 +117,7 @@ func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 	r := &Router{policy: policy, cluster: cluster, rand: rng}
 	r.routes, r.nextProbe = map[api.ShardID]*route{}, Never
 	r.slowAfter = &Patience{Least: policy.SlowAfter, PerAlarm: policy.SlowStep, MaxExtra: policy.MaxSlowExtra}
-	r.bypasses = map[api.NodeID]bypass{}
+	r.bypasses, r.avoidedUntil = map[api.NodeID]bypass{}, map[api.NodeID]time.Duration{}
 	return r
 }
 
@@ -120,7 +125,8 @@ func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 func (r *Router) Start(c *Call, now time.Duration) {
 	r.now = now
 	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + c.Dwell + r.slowAfter.At(now), waitingAt: -1, dueAt: Never}
-	c.probedAt = now
+	c.began, c.probedAt = now, now
+	r.earn()
 	c.deadline, c.lastSend = now+c.Timeout, now+c.Timeout-c.Margin
 	c.tries = c.space[:0]
 	heap.Push(&r.open, c)

@@ -347,7 +347,8 @@ func TestACrowdOfLostLeadersIsSoughtPromptlyUnlessNoneHasEverAnswered(t *testing
 		for id := range api.ShardID(2 * crowd) {
 			delta.Shards = append(delta.Shards, &api.Shard{Id: id, PreferredLeader: 1, Members: d.view.Shard(shard).Members})
 		}
-		d.view, d.policy.OutageProbeInterval = new(topology.View).Apply(delta), time.Second
+		d.view = new(topology.View).Apply(delta)
+		d.policy.OutageProbeInterval, d.policy.Budgeted = time.Second, false // as between shards
 		callAll := func() {
 			for _, s := range delta.Shards {
 				r := &request{Call: Call{Shard: s.Id, Timeout: time.Minute}, driver: d}

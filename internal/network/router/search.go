@@ -80,7 +80,8 @@ func (r *Router) routeOf(shard api.ShardID) *route {
 // Avoid takes a node's report that it leads nothing, so that each of its shards need not be found out at its slow pace.
 // Their next calls go to another replica, which leads or says who does. If that is the node after all, they go back.
 // The driver says which shards it routes through this router.
-func (r *Router) Avoid(node api.NodeID, routes func(api.ShardID) bool) {
+func (r *Router) Avoid(node api.NodeID, routes func(api.ShardID) bool, now time.Duration) {
+	r.now, r.avoidedUntil[node] = now, now+avoidFor
 	for _, shard := range r.cluster.View().Shards() {
 		if !routes(shard.Id) {
 			continue
@@ -255,13 +256,16 @@ func (r *Router) probe(rt *route) {
 	first := r.rand.IntN(len(rt.waiting))
 	for i := range min(len(rt.waiting), maxCandidates) {
 		c := rt.waiting[(first+i)%len(rt.waiting)]
+		if newest := rt.waiting[len(rt.waiting)-1]; i == maxCandidates-1 && !newest.probed {
+			c = newest // It may be the only one that has a probe of its own to spare.
+		}
 		if r.now < c.pausedUntil || r.now >= min(c.lastSend, c.dueAt) || !lacksLeader && r.now < c.slowAt {
 			continue
 		}
-		if c.spares(r.now) {
+		if c.spares(r.now) || !r.affords(c, lacksLeader) {
 			continue
 		}
-		if c.probedAt = r.now; c.parked && rt.probes%failuresToRefresh == 0 {
+		if c.probedAt, c.probed = r.now, true; c.parked && rt.probes%failuresToRefresh == 0 {
 			r.cluster.RefreshView()
 		}
 		rt.doubtAt = r.now + doubtLiveAfter

@@ -45,6 +45,10 @@ const (
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
+	// After so many ticks of growth in a row, it is far below what the lane can do. Each further one adds `growth` to the pace, up to this.
+	calmTicks, mostGrowth = 8, 0.25
+	// It is not cut while the delay falls to this part of itself from tick to tick. The queue is draining then, and is soon gone.
+	draining = 0.85
 	// It leaves lookups one part in so many of what the lane has lately carried. A part of what is offered would grow with the crowd.
 	leastShare = 10
 	// It is lifted once it is so many times what is offered.
@@ -82,6 +86,11 @@ type Controller struct {
 	bearableAt time.Duration
 	quota      float64 // infinite while the lane keeps up
 	tickedAt   time.Duration
+	// lastDelay is that of the last tick, and grown counts the ticks in a row at which the quota has grown.
+	lastDelay time.Duration
+	grown     int
+	// shortHanded says that a peer is down or sick.
+	shortHanded bool
 	// No quota is set before burstUntil, and no other burst is allowed for before nextBurst.
 	burstUntil, nextBurst time.Duration
 
@@ -125,6 +134,10 @@ func (c *Controller) ExpectBurst(now time.Duration) {
 	}
 }
 
+// SetShortHanded says whether a peer is down or sick. The lane then has that one's load too, and may depend on a follower that
+// answers in bursts. To keep its queue as short as usual it would refuse most writes, of a load that it can carry.
+func (c *Controller) SetShortHanded(short bool) { c.shortHanded = short }
+
 // SetRoundTrip takes the usual time of a round trip between the cluster's nodes.
 func (c *Controller) SetRoundTrip(trip time.Duration) {
 	c.shedAfter = max(c.leastShedAfter, min(shedAfterTrips*trip, mostShedAfter))
@@ -155,7 +168,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.lookups.measure(ticks)
 	c.writes.measure(ticks)
 	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
-	if c.lookups.offered >= 1 {
+	if c.lookups.offered >= 1 && !c.shortHanded {
 		target = c.shedAfter / leeway
 	}
 	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
@@ -166,10 +179,10 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	}
 	patient := c.bears(now, delay, offered) || now < c.burstUntil
 	c.bearing.Store(patient && c.overdue >= overloadTicks)
-	if c.familiar(offered) {
+	shedsLookups := c.lookups.refused.Load() > 0
+	if c.familiar(offered) || shedsLookups {
 		target = c.shedAfter * leeway
 	}
-	shedsLookups := c.lookups.refused.Load() > 0
 	lookupDelay, lookupQueue := c.shedAfter*leeway, float64(lookupsQueued)
 	if c.lookupsAreLight && !shedsLookups {
 		lookupDelay, lookupQueue = max(lookupDelay, lightLookupsDelay), lightLookupsQueued
@@ -179,16 +192,10 @@ func (c *Controller) Tick(now, delay time.Duration) {
 		c.helpless = 0
 	}
 
-	switch {
-	case math.IsInf(c.quota, 1) && (c.overdue < overloadTicks || patient):
-	case delay < target, delay < c.shedAfter*leeway && shedsLookups:
-		c.quota += c.quota*growth + 1
-		if c.quota >= ample*offered {
-			c.quota = math.Inf(1)
-		}
-	default:
-		c.quota = min(c.quota, offered) * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+	if !math.IsInf(c.quota, 1) || c.overdue >= overloadTicks && !patient {
+		c.steer(delay, target, offered, ticks)
 	}
+	c.lastDelay = delay
 	// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
 	if c.helpless < overloadTicks && !shedsLookups {
 		c.quota = max(c.quota, c.lookups.offered)
@@ -196,6 +203,25 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, fewOpen))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
+}
+
+// steer moves the quota towards that at which the delay is the target.
+func (c *Controller) steer(delay, target time.Duration, offered, ticks float64) {
+	if delay >= target {
+		c.quota, c.grown = min(c.quota, offered), 0
+		if c.writes.refused.Load() == whole { // Or they would be let in again whenever the lookups ebb for a tick.
+			c.quota = min(c.quota, c.lookups.offered)
+		}
+		if float64(delay) > draining*float64(c.lastDelay) {
+			c.quota *= math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+		}
+		return
+	}
+	c.grown++
+	c.quota += c.quota*min(growth*float64(max(c.grown-calmTicks, 1)), mostGrowth) + 1
+	if c.quota >= ample*offered {
+		c.quota, c.grown = math.Inf(1), 0
+	}
 }
 
 func (c *Controller) familiar(offered float64) bool { return offered < familiarFactor*c.carried }

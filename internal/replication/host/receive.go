@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
@@ -47,10 +48,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 	}
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
-		if h.stuck.Load() && req.NextHop == 0 {
-			err = h.tryElsewhere() // Others lead by now, and a caller that is told to slow down would only come back.
-		}
-		respond(&wire.Reply{Error: err})
+		respond(h.refusal(id, req, err))
 		return
 	}
 	now := h.cfg.Clock.Now()
@@ -60,6 +58,23 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 	r.Cancelled, r.Memory, r.Causes = cancelled, h.cfg.Memory, w.lane.Causes()
 	s.request = r
 	w.post(req.Priority() == wire.Urgent, s.onTurn)
+}
+
+// refusal tells a client that a lane is overloaded, if this node is the one to ask. A caller that is told to slow down
+// by any other would only come back. And one that cannot tell that the leader has refused it goes on probing for that.
+func (h *Host) refusal(id api.ShardID, req *wire.Request, overloaded *api.Error) *wire.Reply {
+	switch leader := h.terms.Leader(id); {
+	case req.NextHop != 0:
+		return &wire.Reply{Error: overloaded}
+	case h.stuck.Load():
+		return &wire.Reply{Error: h.tryElsewhere()}
+	case leader == 0, leader == h.cfg.Node:
+		return &wire.Reply{Error: overloaded, Leader: leader}
+	default:
+		redirect := replica.NotLeader(id, leader)
+		redirect.Avoid = h.sick.Load()
+		return &wire.Reply{Error: redirect}
+	}
 }
 
 func (h *Host) tryElsewhere() *api.Error {

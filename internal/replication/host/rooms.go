@@ -18,8 +18,8 @@ import (
 type rooms struct {
 	// byNode has a []leadership.Room, by lane, for each peer that has some lane without ample room.
 	byNode sync.Map
-	// peerSick says that some peer is up and sick.
-	peerSick atomic.Bool
+	// peerSick says that some peer is up and sick, and shortHanded that some is sick or down.
+	peerSick, shortHanded atomic.Bool
 	// noisy says that they and this node all stall often, and robbed that this one's host is far worse than theirs.
 	noisy, robbed atomic.Bool
 }
@@ -73,6 +73,7 @@ func (h *Host) medianLaneDelay() time.Duration {
 func (c *control) tickRooms() {
 	h, now := c.host, c.Now()
 	h.rooms.peerSick.Store(c.monitor.PeerSick())
+	h.rooms.shortHanded.Store(c.monitor.ShortHanded(now))
 	h.rooms.robbed.Store(c.monitor.Robbed())
 	short := slices.ContainsFunc(h.workers, func(w *worker) bool { return w.room.Load() != nil })
 	// The last release knows only whether a node wants any leadership.

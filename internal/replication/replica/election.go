@@ -318,13 +318,15 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	}
 	switch {
 	case state.Lead != 0:
-		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
+		r.setLeader(api.ReplicaID(state.Lead))
+		r.heardAt, r.heldVote = r.set.Lane.Now(), nil
 		r.succession.until, r.voteTime = 0, 0
 		r.vacancy = cause.ElectedLeaderLeft
 		r.releaseParked()
 	case r.leader != 0:
 		// A newer term has begun, and its candidate is at work.
-		r.leader, r.backoff = 0, campaignWait
+		r.setLeader(0)
+		r.backoff = campaignWait
 		r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(2*campaignWait)
 	}
 }
@@ -353,7 +355,8 @@ func (r *replica) leaderLost(step time.Duration) {
 	r.touch()
 	r.flush() // Raft reports only changes, and must see this one before the leader's next message.
 	now, wait := r.set.Lane.Now(), time.Duration(r.rank())*step
-	r.leader, r.backoff, r.campaignAt = 0, campaignWait, now+wait
+	r.setLeader(0)
+	r.backoff, r.campaignAt = campaignWait, now+wait
 	if held := r.heldVote; held != nil && now-r.heldAt < maxCampaignWait {
 		r.heldVote = nil
 		r.receiveVote(held)

@@ -15,7 +15,7 @@ func (r *replica) checkFormat(req *wire.Request) *api.Error {
 	view := r.set.View()
 	refusal := version.Permit(view.Format, req)
 	if refusal != nil && req.CatalogVersion > view.Version {
-		return notLeader(r.shard, 0) // The client may have heard first that the format has risen. It will ask again.
+		return NotLeader(r.shard, 0) // The client may have heard first that the format has risen. It will ask again.
 	}
 	return refusal
 }

@@ -126,6 +126,7 @@ func (r *replica) close() {
 	r.publishTerm()
 	r.endTerm()
 	r.dismissAll()
+	r.setLeader(0)
 	r.incoming.Abandon()
 	if r.lender != nil {
 		r.lender.Close()

@@ -76,7 +76,7 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	}
 	view := s.View()
 	if sh := view.Shard(id); sh != nil || view.Version < req.CatalogVersion {
-		req.Fail(notLeader(id, sh.GetPreferredLeader()))
+		req.Fail(NotLeader(id, sh.GetPreferredLeader()))
 	} else {
 		req.Fail(api.Errorf(api.Error_SHARD_GONE, "shard %d no longer exists", id))
 	}
@@ -115,7 +115,7 @@ func (r *replica) serve(req *shard.Request) {
 	case req.GetListPending() != nil:
 		pending{r}.list(req)
 	case r.inquiry.leadsAlone():
-		req.Fail(notLeader(r.shard, 0))
+		req.Fail(NotLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the replicas of shard %d differ, and none is known to be right: see `ledgerline status`", r.shard))
 	case r.term != nil && r.term.leader != nil:
@@ -126,15 +126,15 @@ func (r *replica) serve(req *shard.Request) {
 		r.served = append(r.served, req)
 		r.term.serveAtStandstill(req)
 	case !r.normal():
-		req.Fail(notLeader(r.shard, 0))
+		req.Fail(NotLeader(r.shard, 0))
 	case r.term == nil && r.avoided():
-		refusal := notLeader(r.shard, req.Leader)
+		refusal := NotLeader(r.shard, req.Leader)
 		refusal.Avoid = true
 		req.Fail(refusal)
 	case !r.disputed() && r.reader.Read(req):
 		r.followed = append(r.followed, req)
 	case r.leader != 0 && r.leader != r.id:
-		req.Fail(notLeader(r.shard, req.Leader))
+		req.Fail(NotLeader(r.shard, req.Leader))
 	default:
 		req.Timeline.Await(shard.AwaitsLeader, r.set.Lane)
 		r.parked = append(r.parked, parked{req, r.set.Lane.Now(), min(req.Deadline, r.set.Lane.Now()+maxPark)})
@@ -276,7 +276,7 @@ func (r *replica) expireRequests(now time.Duration) {
 		if now >= p.until {
 			r.set.Lane.Causes().Wait(p.Class(), cause.NoLeader, now-p.since)
 			r.set.Lane.Causes().Refuse(p.Class(), cause.NoLeader)
-			p.Fail(notLeader(r.shard, 0))
+			p.Fail(NotLeader(r.shard, 0))
 		}
 	}
 	for _, req := range r.served {
@@ -317,7 +317,7 @@ func (r *replica) dismissServed() {
 		case req.Proposed:
 			req.Fail(outcomeUnknown(r.shard))
 		default:
-			req.Fail(notLeader(r.shard, 0))
+			req.Fail(NotLeader(r.shard, 0))
 		}
 	}
 	r.served = nil
@@ -331,7 +331,8 @@ func (r *replica) dismissAll() {
 	r.dismissServed()
 }
 
-func notLeader(id api.ShardID, leader api.NodeID) *api.Error {
+// NotLeader sends a caller on to a shard's leader.
+func NotLeader(id api.ShardID, leader api.NodeID) *api.Error {
 	err := api.Errorf(api.Error_NOT_LEADER, "this node does not lead shard %d", id)
 	err.Leader = leader
 	return err

@@ -14,6 +14,8 @@ import (
 type Terms struct {
 	mu        sync.Mutex
 	byReplica map[api.ReplicaID]*published
+	// leaders has the node that each shard's replica takes for its leader. It is only a hint.
+	leaders map[api.ShardID]api.NodeID
 	// ofCatalog is the node's last replica of the catalog that has published anything.
 	ofCatalog api.ReplicaID
 }
@@ -62,6 +64,28 @@ func (ts *Terms) AnswerInPlace(e *wire.Envelope) bool {
 	}
 	m.From, m.To, m.Ack, m.Promise, m.VectorHash = m.To, m.From, true, nil, held.vectorHash
 	return true
+}
+
+// Leader returns the node that leads a shard as far as this one knows, or 0.
+func (ts *Terms) Leader(id api.ShardID) api.NodeID {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.leaders[id]
+}
+
+// setLeader takes 0 if none is known.
+func (r *replica) setLeader(id api.ReplicaID) {
+	ts := r.set.Terms
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if r.leader = id; id == 0 {
+		delete(ts.leaders, r.shard)
+		return
+	}
+	if ts.leaders == nil {
+		ts.leaders = map[api.ShardID]api.NodeID{}
+	}
+	ts.leaders[r.shard] = r.nodeOf(id)
 }
 
 func (r *replica) publishTerm() {

@@ -15,6 +15,9 @@ import (
 const (
 	// gateRows keeps the lanes that read them busy for some tens of milliseconds. It grows with each gateRoundTrip of a slow network.
 	gateRows, gateRoundTrip = 2048, 10 * time.Millisecond
+	// While the lane is behind, the gate narrows to one part in so many of that, so that its cheap requests need not be
+	// refused for these. It then widens in so many steps.
+	narrowest, widenSteps = 8, 64
 	// A hold lapses after between one and two of these, so that a shard which does not answer cannot close the gate for good.
 	holdPeriod = 400 * time.Millisecond
 	// An account is refused at once while one of its entrants has waited for refuseAfter, which outlasts a failover.
@@ -63,8 +66,15 @@ func NewGate(clock Clock, post func(func())) *Gate {
 	return &Gate{Limit: gateRows, clock: clock, post: post}
 }
 
-// SetRoundTrip takes the usual time of a round trip between the cluster's nodes.
-func (g *Gate) SetRoundTrip(trip time.Duration) { g.Limit = gateRows * int(1+trip/gateRoundTrip) }
+// Fit takes the usual time of a round trip between the cluster's nodes, and whether the lane is behind.
+func (g *Gate) Fit(trip time.Duration, behind bool) {
+	most := gateRows + int(gateRows*trip/gateRoundTrip)
+	if behind {
+		g.Limit = max(g.Limit*3/4, most/narrowest)
+	} else {
+		g.Limit = min(g.Limit+most/widenSteps, most)
+	}
+}
 
 // Hold counts rows in. It never waits, since they belong to a request that has been admitted.
 func (g *Gate) Hold(rows int) Hold {

@@ -33,6 +33,9 @@ type Lane struct {
 	Clock
 	// Vital lets this lane take its turns in the middle of the long turns of others on its loop.
 	Vital bool
+	// Overdue, unless nil, is called now and then in a turn that goes on for long, and so keeps the timers waiting.
+	// It may do no more than an urgent event.
+	Overdue func()
 	// OffloadRead runs the reads that requests wait for. It is the lane's ordinary offload, unless it is set before the first turn.
 	OffloadRead func(work func())
 
@@ -48,9 +51,10 @@ type Lane struct {
 	posted, urgent queue
 	loop           *Loop
 	// inTurn is set while some goroutine has the lane. Others then leave it alone.
-	inTurn    atomic.Bool
-	yieldAt   time.Duration
-	nextTimer atomic.Int64
+	inTurn atomic.Bool
+	// The present turn has run plain events since turnAt. It yields at yieldAt, and is next overdue at overdueAt.
+	turnAt, yieldAt, overdueAt time.Duration
+	nextTimer                  atomic.Int64
 	// wakeAt is later than nextTimer by the slack at most.
 	wakeAt atomic.Int64
 	slack  time.Duration
@@ -127,6 +131,9 @@ func (l *Lane) Offload(work, done func()) {
 // turn's packets and its sync, and does not wait for a nap and another turn. journal/speed/what-holds.md has the measurements.
 const lookAgainAfter = 80 * time.Microsecond
 
+// overdueEvery is the pace of the owner's ticks.
+const overdueEvery = 50 * time.Millisecond
+
 // Turn takes one turn, and reports whether there was anything to do.
 func (l *Lane) Turn() bool {
 	l.Writes.spent = 0
@@ -135,6 +142,7 @@ func (l *Lane) Turn() bool {
 		l.loop.Sockets.Flush() // The answers to lookups need not wait for the rest of the turn.
 	}
 	began := l.Now()
+	l.turnAt, l.overdueAt = began, began+overdueEvery
 	l.yieldAt = began + time.Duration(l.loop.slice.Load())
 	worked = l.runPosted(began) || worked
 	now := began
@@ -176,9 +184,18 @@ func (l *Lane) Yield() {
 	if start < l.yieldAt && l.loop.Postpone == nil {
 		return
 	}
+	if start >= l.overdueAt && l.Overdue != nil {
+		l.overdueAt = start + overdueEvery
+		l.posts.add(start-l.turnAt, 1)
+		l.Overdue()
+	}
+	urgentTime := l.urgentTime
 	l.loop.interrupt(l, start)
 	// The rest gets at least half of the time, or a flood of lookups would stop Raft.
 	now := l.Now()
+	if l.urgentTime > urgentTime {
+		l.urgentTime = urgentTime + now - start // To read and to answer lookups takes about as long as to serve them.
+	}
 	l.yieldAt = now + max(time.Duration(l.loop.slice.Load()), now-start)
 }
 

@@ -29,9 +29,12 @@ func (s *Server) fanOut(req *shard.Request, rows int, work func()) {
 		s.env.Share(req, work)
 		return
 	}
-	s.atGate++
+	if s.windows.atGate == nil {
+		s.windows.atGate = map[*shard.Request]bool{}
+	}
+	s.windows.atGate[req] = true
 	s.env.FanOut(req, rows, func() {
-		if s.atGate--; !req.Answered() {
+		if delete(s.windows.atGate, req); !req.Answered() {
 			work()
 		}
 	})

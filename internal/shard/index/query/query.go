@@ -118,8 +118,6 @@ type Server struct {
 	// relays is how many the value has whose page was last relayed here.
 	relays uint32
 	large  map[uint64]*largeScans // by account
-	// atGate counts the costly pages that have yet to begin.
-	atGate int
 	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
@@ -263,7 +261,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	strained := s.entries.Expensive() || s.atGate > 0 || s.checks >= manyChecks || s.queuedScans >= manyQueuedScans
+	strained := s.entries.Expensive() || len(s.windows.atGate) > 0 || s.checks >= manyChecks || s.queuedScans >= manyQueuedScans
 	// A total needs all of its own time, which a shared page may not have.
 	// Queries with tokens share one only if they must, since each then waits for the others' writes.
 	if p.Total || !strained && (width == 1 || len(p.positions) > 0 && s.hotspots.Relays(p.Value) == 0) {
@@ -275,13 +273,24 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 		window /= relayedDivisor
 	}
 	window = max(window, time.Duration(s.checks)*windowPerCheck)
-	if s.atGate > 0 {
+	if len(s.windows.atGate) > 0 {
 		window = maxWindow
 	}
 	s.noteTokens(req, p, s.entries.Lag)
-	s.windows.coalesce(s.env, asker{req, p}, q, window, func(req *shard.Request, p plan, _ int) {
-		s.servePage(req, s.queryFor(req, p), p)
-	})
+	how := atOwnShard
+	if width > 1 {
+		how = overBuckets
+	}
+	join := func() {
+		s.windows.coalesce(s.env, asker{req, p}, q, window, how, func(req *shard.Request, p plan, _ int) {
+			s.servePage(req, s.queryFor(req, p), p)
+		})
+	}
+	if len(p.positions) == 0 {
+		join()
+	} else {
+		s.entries.Await(req, p.positions, join)
+	}
 }
 
 // await is Entries.Await for all that a query must reflect.

@@ -637,7 +637,7 @@ type Request struct {
 	Attester api.ReplicaID `protobuf:"varint,32,opt,name=attester,proto3" json:"attester,omitempty"`
 	// The quota.Account that it is charged to.
 	Account uint64 `protobuf:"varint,40,opt,name=account,proto3" json:"account,omitempty"`
-	// It may come with `invalidated`. From format 6 on.
+	// Version 0.2.0 may send it with `invalidated`.
 	Floor *EntryFloor `protobuf:"bytes,41,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
@@ -1410,7 +1410,7 @@ type Reply struct {
 	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// To a claim: its value may have been let go as late as this, so the write must get a later commit time.
 	ReleasedUs int64 `protobuf:"varint,72,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
-	// It may come with `marked_by`. From format 6 on.
+	// Version 0.2.0 may send it with `marked_by`.
 	Floor *EntryFloor `protobuf:"bytes,73,opt,name=floor,proto3" json:"floor,omitempty"`
 	// To a claim: it has yet to be logged, and is granted under its permit.
 	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`

@@ -3000,7 +3000,9 @@ type LaneRoom struct {
 	// How long work usually waits for the lane.
 	DelayMs uint32 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// How many more requests and commands a second it can lead, if it knows of a limit.
-	Load          *uint32 `protobuf:"varint,2,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	Load *uint32 `protobuf:"varint,2,opt,name=load,proto3,oneof" json:"load,omitempty"`
+	// It stays behind although it refuses all writes. From format 7 on.
+	Helpless      bool `protobuf:"varint,3,opt,name=helpless,proto3" json:"helpless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3047,6 +3049,13 @@ func (x *LaneRoom) GetLoad() uint32 {
 		return *x.Load
 	}
 	return 0
+}
+
+func (x *LaneRoom) GetHelpless() bool {
+	if x != nil {
+		return x.Helpless
+	}
+	return false
 }
 
 var File_internal_wire_replica_proto protoreflect.FileDescriptor
@@ -3332,10 +3341,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05usual\x18\r \x03(\x03R\x05usual\x12\x13\n" +
 	"\x04loss\x18\xd6\x03 \x01(\rR\x04loss\x12\x17\n" +
 	"\asent_us\x18\x05 \x01(\x04R\x06sentUs\x12\x17\n" +
-	"\aecho_us\x18\x06 \x01(\x04R\x06echoUs\"G\n" +
+	"\aecho_us\x18\x06 \x01(\x04R\x06echoUs\"c\n" +
 	"\bLaneRoom\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x17\n" +
-	"\x04load\x18\x02 \x01(\rH\x00R\x04load\x88\x01\x01B\a\n" +
+	"\x04load\x18\x02 \x01(\rH\x00R\x04load\x88\x01\x01\x12\x1a\n" +
+	"\bhelpless\x18\x03 \x01(\bR\bhelplessB\a\n" +
 	"\x05_loadB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (

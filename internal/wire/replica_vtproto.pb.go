@@ -982,6 +982,7 @@ func (m *LaneRoom) CloneVT() *LaneRoom {
 	}
 	r := new(LaneRoom)
 	r.DelayMs = m.DelayMs
+	r.Helpless = m.Helpless
 	if rhs := m.Load; rhs != nil {
 		tmpVal := *rhs
 		r.Load = &tmpVal
@@ -2529,6 +2530,9 @@ func (this *LaneRoom) EqualVT(that *LaneRoom) bool {
 		return false
 	}
 	if p, q := this.Load, that.Load; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Helpless != that.Helpless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5473,6 +5477,16 @@ func (m *LaneRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Helpless {
+		i--
+		if m.Helpless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Load != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Load))
 		i--
@@ -6631,6 +6645,9 @@ func (m *LaneRoom) SizeVT() (n int) {
 	}
 	if m.Load != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Load))
+	}
+	if m.Helpless {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13710,6 +13727,26 @@ func (m *LaneRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Load = &v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Helpless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Helpless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -139,4 +139,6 @@ const (
 	CacheAudits Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
+	// HelplessLanes has a lane tell its peers that it cannot catch up by refusing its own writes.
+	HelplessLanes Feature = Format7
 )

@@ -45,7 +45,7 @@ const (
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
-	// After so many ticks of growth in a row, it is far below what the lane can do. Each further one adds `growth` to the pace, up to this.
+	// After so many ticks in a row with next to no delay, it is far below what the lane can do. Each further one adds `growth` to the pace, up to this.
 	calmTicks, mostGrowth = 8, 0.25
 	// It is not cut while the delay falls to this part of itself from tick to tick. The queue is draining then, and is soon gone.
 	draining = 0.85
@@ -86,11 +86,10 @@ type Controller struct {
 	bearableAt time.Duration
 	quota      float64 // infinite while the lane keeps up
 	tickedAt   time.Duration
-	// lastDelay is that of the last tick, and grown counts the ticks in a row at which the quota has grown.
+	// lastDelay is that of the last tick, and grown counts the ticks in a row with next to none.
 	lastDelay time.Duration
 	grown     int
-	// shortHanded says that a peer is down or sick.
-	shortHanded bool
+	peers     Peers
 	// No quota is set before burstUntil, and no other burst is allowed for before nextBurst.
 	burstUntil, nextBurst time.Duration
 
@@ -99,6 +98,8 @@ type Controller struct {
 	drawn           atomic.Uint64
 	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
 	bearing atomic.Bool
+	// swamped is what Helpless reports.
+	swamped atomic.Bool
 }
 
 // New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
@@ -134,9 +135,21 @@ func (c *Controller) ExpectBurst(now time.Duration) {
 	}
 }
 
-// SetShortHanded says whether a peer is down or sick. The lane then has that one's load too, and may depend on a follower that
-// answers in bursts. To keep its queue as short as usual it would refuse most writes, of a load that it can carry.
-func (c *Controller) SetShortHanded(short bool) { c.shortHanded = short }
+// Peers is how things stand at the nodes that share a lane's shards.
+type Peers struct {
+	// Missing says that one is down or sick. The lane then has that one's load too, and may depend on a follower that
+	// answers in bursts. To keep its queue as short as usual it would refuse most writes, of a load that it can carry.
+	Missing bool
+	// Helpless says that most of them stay behind though they take no writes of their own. They must follow this
+	// lane's all the same, so it takes fewer. Otherwise they would refuse their lookups to make room for those.
+	Helpless bool
+}
+
+// SetPeers takes what holds for the next tick.
+func (c *Controller) SetPeers(peers Peers) { c.peers = peers }
+
+// Helpless reports whether the lane stays behind, or refuses lookups, although it refuses all writes. It may be called off the lane.
+func (c *Controller) Helpless() bool { return c.swamped.Load() }
 
 // SetRoundTrip takes the usual time of a round trip between the cluster's nodes.
 func (c *Controller) SetRoundTrip(trip time.Duration) {
@@ -168,7 +181,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.lookups.measure(ticks)
 	c.writes.measure(ticks)
 	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
-	if c.lookups.offered >= 1 && !c.shortHanded {
+	if c.lookups.offered >= 1 && !c.peers.Missing {
 		target = c.shedAfter / leeway
 	}
 	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
@@ -180,11 +193,11 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	patient := c.bears(now, delay, offered) || now < c.burstUntil
 	c.bearing.Store(patient && c.overdue >= overloadTicks)
 	shedsLookups := c.lookups.refused.Load() > 0
-	if c.familiar(offered) || shedsLookups {
+	if c.familiar(offered) {
 		target = c.shedAfter * leeway
 	}
 	lookupDelay, lookupQueue := c.shedAfter*leeway, float64(lookupsQueued)
-	if c.lookupsAreLight && !shedsLookups {
+	if c.lookupsAreLight {
 		lookupDelay, lookupQueue = max(lookupDelay, lightLookupsDelay), lightLookupsQueued
 	}
 	c.helpless += ticks
@@ -192,7 +205,14 @@ func (c *Controller) Tick(now, delay time.Duration) {
 		c.helpless = 0
 	}
 
-	if !math.IsInf(c.quota, 1) || c.overdue >= overloadTicks && !patient {
+	c.swamped.Store(shedsLookups || c.writes.refused.Load() == whole && delay >= c.shedAfter*leeway)
+	switch {
+	case shedsLookups:
+		c.steer(delay, lookupDelay, offered, ticks)
+	case c.peers.Helpless:
+		delay = max(delay, 2*target)
+		c.steer(delay, target, offered, ticks)
+	case !math.IsInf(c.quota, 1), c.overdue >= overloadTicks && !patient:
 		c.steer(delay, target, offered, ticks)
 	}
 	c.lastDelay = delay
@@ -217,7 +237,9 @@ func (c *Controller) steer(delay, target time.Duration, offered, ticks float64) 
 		}
 		return
 	}
-	c.grown++
+	if c.grown++; delay >= target/leeway {
+		c.grown = 0
+	}
 	c.quota += c.quota*min(growth*float64(max(c.grown-calmTicks, 1)), mostGrowth) + 1
 	if c.quota >= ample*offered {
 		c.quota, c.grown = math.Inf(1), 0

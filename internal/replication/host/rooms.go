@@ -18,6 +18,9 @@ import (
 type rooms struct {
 	// byNode has a []leadership.Room, by lane, for each peer that has some lane without ample room.
 	byNode sync.Map
+	// helpless has the peers that say so of most of their lanes. peersHelpless says that those are most of the healthy peers.
+	helpless      sync.Map
+	peersHelpless atomic.Bool
 	// peerSick says that some peer is up and sick, and shortHanded that some is sick or down.
 	peerSick, shortHanded atomic.Bool
 	// noisy says that they and this node all stall often, and robbed that this one's host is far worse than theirs.
@@ -33,6 +36,17 @@ func (r *rooms) at(node api.NodeID, shard api.ShardID) leadership.Room {
 }
 
 func (r *rooms) hear(node api.NodeID, said []*wire.LaneRoom) {
+	helpless := 0
+	for _, room := range said {
+		if room.Helpless {
+			helpless++
+		}
+	}
+	if 2*helpless > len(said) {
+		r.helpless.Store(node, true)
+	} else {
+		r.helpless.Delete(node)
+	}
 	if len(said) == 0 {
 		r.byNode.Delete(node)
 		return
@@ -69,11 +83,27 @@ func (h *Host) medianLaneDelay() time.Duration {
 	return delays[(len(delays)-1)/2]
 }
 
+// peersAreHelpless reports whether this node's writes may be what keeps its followers behind. It takes two of them, and
+// most, since one that is slow or has a hot shard must not have the writes of all its peers refused.
+func (c *control) peersAreHelpless() bool {
+	healthy, helpless := 0, 0
+	for node, up := range c.monitor.Peers {
+		if up && !c.Peer(node).Sick {
+			healthy++
+			if _, says := c.host.rooms.helpless.Load(node); says {
+				helpless++
+			}
+		}
+	}
+	return helpless >= 2 && 2*helpless > healthy
+}
+
 // tickRooms gathers what the next heartbeats are to say.
 func (c *control) tickRooms() {
 	h, now := c.host, c.Now()
 	h.rooms.peerSick.Store(c.monitor.PeerSick())
 	h.rooms.shortHanded.Store(c.monitor.ShortHanded(now))
+	h.rooms.peersHelpless.Store(c.peersAreHelpless())
 	h.rooms.robbed.Store(c.monitor.Robbed())
 	short := slices.ContainsFunc(h.workers, func(w *worker) bool { return w.room.Load() != nil })
 	// The last release knows only whether a node wants any leadership.
@@ -86,7 +116,7 @@ func (c *control) tickRooms() {
 		return
 	}
 	for _, w := range h.workers {
-		said := &wire.LaneRoom{}
+		said := &wire.LaneRoom{Helpless: w.admission.Helpless() && version.Has(c.View().Format, version.HelplessLanes)}
 		if room := w.room.Load(); room != nil {
 			said.DelayMs = uint32(room.Delay.Milliseconds())
 			if room.Load != leadership.Unlimited {

@@ -46,6 +46,9 @@ func (l *Lane) MeasureDelay() (average, standing time.Duration) {
 	}
 	probed := l.probes.count > 0
 	average = max(l.posts.take(), l.probes.take())
+	if !probed {
+		average = max(average, l.Now()-l.turnAt) // What has come since this turn began is still waiting.
+	}
 	l.last.Store(int64(average))
 	if l.lastStanding = l.standing; !probed {
 		l.lastStanding = average

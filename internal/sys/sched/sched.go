@@ -186,7 +186,6 @@ func (l *Lane) Yield() {
 	}
 	if start >= l.overdueAt && l.Overdue != nil {
 		l.overdueAt = start + overdueEvery
-		l.posts.add(start-l.turnAt, 1)
 		l.Overdue()
 	}
 	urgentTime := l.urgentTime

@@ -200,3 +200,17 @@ func TestAnInquiryDoesNotAdoptItsNodesLaterView(t *testing.T) {
 		t.Fatal("it waits for the lock that it holds")
 	}
 }
+
+func TestQueriesDoNotEachRunTwiceBesideFollowersThatAreLate(t *testing.T) {
+	t.Parallel()
+	const queries = 100
+	s := newAttestingShard(t)
+	s.terms[2].Store(0)
+	s.terms[3].Store(0)
+	for range queries {
+		s.ask(t)
+	}
+	if asked := s.asked[2].Load() + s.asked[3].Load(); asked == 0 || asked > queries/2 {
+		t.Errorf("%d queries asked for %d attestations that did not come", queries, asked)
+	}
+}

@@ -390,3 +390,21 @@ func TestAmongNoiseAStarvedNodeIsSickAfterASecond(t *testing.T) {
 		t.Error("its peers would wait for its hand-overs")
 	}
 }
+
+func TestAStarvedNodeStaysSickBesideAPeerThatIsBusyWithTheShardsOfADeadOne(t *testing.T) {
+	w := newWard(3)
+	w.expect(t, 5*time.Second)
+	busy, starved := w.nodes[0], w.nodes[1]
+	starved.starved, starved.cpuShare = 6*time.Millisecond, 0.15
+	w.expect(t, 3*time.Second, 2)
+	w.nodes[2].delay = time.Hour
+	w.run(time.Second)
+	busy.starved, busy.cpuShare = 3*time.Millisecond, 0.95
+	if w.run(3 * rest); !starved.Sick() || busy.Sick() {
+		t.Errorf("the starved node is sick: %t, and the busy one: %t", starved.Sick(), busy.Sick())
+	}
+	starved.starved = 0
+	if w.run(2 * rest); starved.Sick() {
+		t.Error("it stays sick once it has its CPU again")
+	}
+}

@@ -117,7 +117,8 @@ func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 	r := &Router{policy: policy, cluster: cluster, rand: rng}
 	r.routes, r.nextProbe = map[api.ShardID]*route{}, Never
 	r.slowAfter = &Patience{Least: policy.SlowAfter, PerAlarm: policy.SlowStep, MaxExtra: policy.MaxSlowExtra}
-	r.bypasses, r.avoidedUntil = map[api.NodeID]bypass{}, map[api.NodeID]time.Duration{}
+	r.bypasses = map[api.NodeID]bypass{}
+	r.avoidedUntil, r.silentSince = map[api.NodeID]time.Duration{}, map[api.NodeID]time.Duration{}
 	return r
 }
 
@@ -130,6 +131,7 @@ func (r *Router) Start(c *Call, now time.Duration) {
 	c.deadline, c.lastSend = now+c.Timeout, now+c.Timeout-c.Margin
 	c.tries = c.space[:0]
 	heap.Push(&r.open, c)
+	r.passSilent(c)
 	r.sendFirst(c)
 	r.advance(c)
 	r.report()
@@ -145,7 +147,9 @@ func (r *Router) Abort(c *Call, err *api.Error) {
 
 // HealthChanged must be called when a node becomes Suspect or Down. A Lossy driver also calls it when a node is Up again.
 func (r *Router) HealthChanged(node api.NodeID, now time.Duration) {
-	r.now = now
+	if r.now = now; r.policy.Budgeted {
+		r.silentSince[node] = now
+	}
 	for _, c := range r.Calls() {
 		sentThere := slices.ContainsFunc(c.tries, func(t Try) bool { return t.Hop() == node })
 		if c.ended || !sentThere && c.route.leader != node {

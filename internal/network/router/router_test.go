@@ -480,3 +480,64 @@ func TestAnOptionalCallEndsIfItsShardIsOutButNotIfThatIsSlow(t *testing.T) {
 		}
 	}
 }
+
+// Each of many clients has one call at a time for each of its shards, so none can share its probes.
+func TestLoneCallsThatWaitForLongSendFewProbes(t *testing.T) {
+	const calls = 20
+	for name, leaderless := range map[string]bool{"no leader": true, "a slow leader": false} {
+		d, tries := newDriver(t), 0
+		for range calls {
+			for r := d.start(Call{}); !r.done; d.tick() {
+				for _, s := range d.take() {
+					if tries++; leaderless {
+						d.answer(s, notLeader(0))
+					} else if s.Node != 1 {
+						d.answer(s, notLeader(1))
+					}
+				}
+			}
+		}
+		if most := map[bool]int{true: 40, false: 20}[leaderless]; tries > calls*most {
+			t.Errorf("with %s, a call made %d tries in its 5 s", name, tries/calls)
+		}
+	}
+}
+
+func TestANodeThatAsksToBeAvoidedGetsProbesOnlyIfNoOtherIsInReach(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	d.Avoid(2, func(api.ShardID) bool { return true }, d.now)
+	d.start(Call{})
+	d.expect(1, 3)
+	d.health[3] = Suspect
+	d.tick()
+	d.expect(2)
+}
+
+func TestALeaderIsLearntFromItsRefusal(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	r := d.start(Call{})
+	d.expect(1, 2, 3)
+	d.Answered(&r.Call, Answer{Node: 3, Leader: 3, Err: &api.Error{Code: api.Error_OVERLOADED}}, d.now)
+	if r.err.GetCode() != api.Error_OVERLOADED {
+		t.Errorf("the call has ended: %t, with %v", r.done, r.err)
+	}
+	d.start(Call{})
+	d.expect(3)
+}
+
+func TestAWriteIsNotPutInDoubtAtANodeThatHasLongBeenSilent(t *testing.T) {
+	d := newDriver(t)
+	d.health[1], d.now = Suspect, time.Second
+	d.HealthChanged(1, d.now)
+	d.now += passSilentAfter
+	first := d.start(Call{Write: true})
+	d.answer(d.expect(2)[0], notLeader(1)) // It does lead, and only this client cannot reach it.
+	d.expect(1, 2, 3)
+	d.Abort(&first.Call, first.TimedOut())
+	d.start(Call{Write: true})
+	if next := d.take()[0]; next.Node != 1 {
+		t.Errorf("a leader that was named again is passed over for node %d", next.Node)
+	}
+}

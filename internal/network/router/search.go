@@ -27,6 +27,8 @@ const (
 	// A leader whose node is up is trusted until it has answered no call for this long. Its lane may hang,
 	// and then it cannot say that the others have elected another.
 	doubtLiveAfter = 2 * time.Second
+	// A node that has been silent for so long leads nothing any more, unless it is only this client that cannot reach it.
+	passSilentAfter = 500 * time.Millisecond
 	// maxCandidates bounds the waiting calls that are looked at to find a probe.
 	maxCandidates = 8
 	// A call of over largeBytes that its leader has is a probe no oftener than its size allows, or than once in maxLargePause.
@@ -41,6 +43,8 @@ type leaderCache struct {
 	searching []*route
 	nextProbe time.Duration
 	released  []*Call // scratch
+	// silentSince has when each node last became Suspect. Only a driver that is Budgeted keeps it.
+	silentSince map[api.NodeID]time.Duration
 }
 
 // route is what the calls to one shard know together.
@@ -60,6 +64,8 @@ type route struct {
 	probes int
 	// answered says that some leader has.
 	answered bool
+	// passedAt is when a leader was last passed over for its silence.
+	passedAt time.Duration
 	// doubtAt is when a leader whose node is up is next doubted. It is 0 unless a call has waited since one last answered.
 	doubtAt time.Duration
 }
@@ -87,14 +93,32 @@ func (r *Router) Avoid(node api.NodeID, routes func(api.ShardID) bool, now time.
 			continue
 		}
 		rt := r.routeOf(shard.Id)
-		if rt.leader != node || len(rt.waiting) > 0 {
-			continue
+		if rt.leader == node {
+			r.passOver(rt, shard.Members)
 		}
-		for _, m := range shard.Members {
-			if m.Node != node && !m.Leaving && r.cluster.Health(m.Node) < Suspect {
-				rt.leader = m.Node
-				break
-			}
+	}
+}
+
+// passOver has a route's next call go to another replica than its leader, unless a search is under way.
+func (r *Router) passOver(rt *route, members []*api.Member) {
+	if len(rt.waiting) > 0 {
+		return
+	}
+	for _, m := range members {
+		if m.Node != rt.leader && !m.Leaving && r.cluster.Health(m.Node) < Suspect && !r.avoids(m.Node, members) {
+			rt.leader = m.Node
+			return
+		}
+	}
+}
+
+// passSilent passes over a leader whose node has been silent for longer than a failover takes, once in each silence. A client that
+// seldom calls a shard would otherwise ask every replica each time, and its write would stay in doubt whatever the new leader said.
+func (r *Router) passSilent(c *Call) {
+	if rt := c.route; len(r.silentSince) > 0 && r.reach(rt.leader) == Suspect {
+		if since, silent := r.silentSince[rt.leader]; silent && rt.passedAt < since && r.now >= since+passSilentAfter {
+			rt.passedAt = r.now
+			r.passOver(rt, r.cluster.View().Shard(c.Shard).GetMembers())
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package shardrpc
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +124,29 @@ func TestFollowersAreNotAskedUnlessAllAreLiveNeighbours(t *testing.T) {
 		if c.hasAsked(1); c.last.CallerChecks {
 			t.Error("the leader was told not to confirm itself")
 		}
+	}
+}
+
+func TestASlowLeadersAnswerStandsThoughTheReadWasSentAgain(t *testing.T) {
+	c := newReader(t)
+	c.followerSays(2, term)
+	c.tickAt(resendAfter)
+	if c.hasAsked(1); !c.last.CallerChecks {
+		t.Error("the copy differs, so the leader would serve it too")
+	}
+	c.answeredBy(1, 2, 3)
+	c.hasReplies(1)
+}
+
+func TestCopiesToALiveLeaderGrowRarer(t *testing.T) {
+	c := newReader(t)
+	c.tickAt(time.Second)
+	c.asked = nil
+	c.Call(0, shard, &wire.Request{}, 5*time.Second, func(*wire.Reply) {})
+	for c.now < 6*time.Second {
+		c.tickAt(c.now + 50*time.Millisecond)
+	}
+	if copies := len(slices.DeleteFunc(c.asked, func(node api.NodeID) bool { return node != 1 })); copies != 4 {
+		t.Errorf("in 5 s the leader was sent %d copies", copies)
 	}
 }

@@ -292,3 +292,45 @@ func TestALaneSaysThatItIsStrainedBeforeItsPatienceEnds(t *testing.T) {
 		t.Error("the strain outlasts the queue")
 	}
 }
+
+// The follower that it depends on answers in bursts, so some milliseconds of work always wait.
+func TestBesideAMissingPeerAShortQueueRefusesNothing(t *testing.T) {
+	c := newCrowd()
+	c.SetPeers(Peers{Missing: true})
+	c.offer(2*overloadTicks, 1000, always(8*DefaultShedAfter))
+	if c.offer(100, 1000, always(DefaultShedAfter/2)); c.writes < 1000 {
+		t.Errorf("it takes %d writes of 1000", c.writes)
+	}
+}
+
+func TestALaneWhoseFollowersAreHelplessRefusesWritesButNoLookups(t *testing.T) {
+	c := accustomed()
+	c.SetPeers(Peers{Helpless: true})
+	if c.offer(20, 500, always(0)); c.writes > 0 || c.lookups < 500 || c.Helpless() {
+		t.Errorf("it takes %d writes and %d lookups, and calls itself helpless: %t", c.writes, c.lookups, c.Helpless())
+	}
+	c.SetPeers(Peers{})
+	if c.offer(20, 500, always(0)); c.writes < 500 {
+		t.Errorf("a second later it takes %d writes", c.writes)
+	}
+}
+
+func TestAllIsTakenAgainWithinTwoSecondsOfALongStall(t *testing.T) {
+	c := accustomed()
+	if c.offer(100, 500, always(time.Second)); !c.Helpless() {
+		t.Error("it does not call itself helpless")
+	}
+	if c.offer(40, 500, always(0)); c.lookups+c.writes < 1000 || c.Helpless() {
+		t.Errorf("it takes %d lookups and %d writes", c.lookups, c.writes)
+	}
+}
+
+func TestLookupsThatEbbAndFlowAreShedByALaneThatStaysBehind(t *testing.T) {
+	c := newCrowd()
+	for tick := range 20 {
+		c.offer(1, 1000+tick%2*1000, always(8*DefaultShedAfter))
+	}
+	if c.lookups > 1000 {
+		t.Errorf("it takes %d lookups of 2000", c.lookups)
+	}
+}

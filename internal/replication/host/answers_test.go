@@ -111,3 +111,27 @@ func TestLargeRequestsBetweenNodesAreChargedAndDoNotFillALink(t *testing.T) {
 		t.Errorf("%d requests went on a full link, want the small one and the cluster's own", len(s.sent))
 	}
 }
+
+func TestACopyOfACallIsDroppedUntilThatIsAnswered(t *testing.T) {
+	s, _ := crowded(t)
+	var served []*shard.Request
+	s.workers[0].serve = func(_ api.ShardID, req *shard.Request) { served = append(served, req) }
+	hears := func(from api.NodeID, want int) {
+		t.Helper()
+		s.hears(from, &wire.Envelope{Call: 9, Body: &wire.Envelope_Request{Request: getFor(5, 1)}})
+		if s.turns(); len(served) != want {
+			t.Fatalf("%d requests were served, want %d", len(served), want)
+		}
+	}
+	hears(2, 1)
+	hears(2, 1)
+	hears(3, 2)
+	served[0].Reply(recordOf(1)) // That may be lost.
+	hears(2, 3)
+	for _, req := range served {
+		req.Reply(recordOf(1))
+	}
+	if kept := len(s.workers[0].serving); kept != 0 {
+		t.Errorf("%d answered calls are kept", kept)
+	}
+}

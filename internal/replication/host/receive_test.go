@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
@@ -102,5 +104,46 @@ func TestACancelEndsOnlyItsOwnCall(t *testing.T) {
 	answers := slices.DeleteFunc(s.sent, func(e *wire.Envelope) bool { return e.GetReply() == nil })
 	if len(answers) != 1 || answers[0].Call != 5 || answers[0].GetReply().Error.GetCode() != api.Error_UNAVAILABLE {
 		t.Errorf("got %v", answers)
+	}
+}
+
+// overload has the first lane refuse all writes.
+func (s *site) overload() {
+	w := s.workers[0]
+	for tick := range time.Duration(100) {
+		for range 100 {
+			_, _ = w.admit(lookup), w.admit(write)
+		}
+		w.admission.Tick(s.now+(tick+1)*shard.TickInterval, time.Second)
+	}
+}
+
+func TestAnOverloadedNodeSaysWhoLeads(t *testing.T) {
+	var reply *wire.Reply
+	follower := newSite(t)
+	follower.hears(2, &wire.Envelope{VectorHash: follower.terms.Attest(1).GetVectorHash(), Body: &wire.Envelope_Raft{
+		Raft: &wire.RaftMessage{Type: uint32(raftpb.MsgHeartbeat), From: 2, To: 1, Term: 5},
+	}})
+	follower.settle()
+	follower.overload()
+	if follower.Submit(ownShard, write, nil, func(r *wire.Reply) { reply = r }); reply.Error.Code != api.Error_NOT_LEADER || reply.Error.Leader != 2 {
+		t.Errorf("a follower says %v", reply)
+	}
+	leader := newLeading(t, 1)
+	leader.overload()
+	if leader.Submit(firstLed, write, nil, func(r *wire.Reply) { reply = r }); reply.Error.Code != api.Error_OVERLOADED || reply.Leader != 1 {
+		t.Errorf("a leader says %v", reply)
+	}
+}
+
+func TestPeersAreHelplessOnlyIfMostOfTheHealthyOnesSaySo(t *testing.T) {
+	s, _ := crowded(t)
+	s.control.monitor.Watch([]api.NodeID{2, 3}, s.now)
+	for node, want := range []bool{false, true} {
+		from := api.NodeID(node + 2)
+		s.rooms.hear(from, []*wire.LaneRoom{{Helpless: true}})
+		if got := s.control.peersAreHelpless(); got != want {
+			t.Errorf("once node %d has said so too: %t", from, got)
+		}
 	}
 }

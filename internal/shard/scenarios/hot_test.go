@@ -432,3 +432,82 @@ func TestQueriesWhoseTokensAllWaitTakeOnlySoManyPlacesAtTheirShard(t *testing.T)
 	waiting := slices.DeleteFunc(pages, func(page *call) bool { return page.reply != nil })
 	s.expect(len(waiting) >= 100 && len(waiting) <= 130, "%d queries wait", len(waiting))
 }
+
+func TestASlowPageOfASpreadValueIsNotMadeAgainForEachTokenThatSharesIt(t *testing.T) {
+	s, orders := spreadOverFour(t)
+	written := s.open("ann", 1).token()
+	orders.bucket(doc(`"merchant":1`), 0).Load = 1
+	for range 3000 { // A crowd gets the value relays, and from then on queries with tokens share their pages.
+		orders.list()
+		s.Run(10 * time.Microsecond)
+	}
+	s.Run(3 * tick)
+	reads := s.Hold(sent(bucketRead))
+	var pages []*call
+	for range 100 {
+		pages = append(pages, orders.query(&api.QueryRequest{Tokens: []string{written}}))
+	}
+	s.Run(moment)
+	before := reads.Count()
+	s.Run(10 * tick)
+	s.expect(reads.Count() == before && before == 2*3, "%d reads at first, and %d after half a second", before, reads.Count())
+	reads.Release()
+	for _, page := range pages {
+		page.shows("ann")
+	}
+}
+
+func TestARelayGoesOnSharingPagesWithTokensWhileAllAreSlow(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	written, relay := s.open("ann", 1).token(), orders.bucket(doc(`"merchant":1`), 1)
+	calls := 0
+	for round := range 3 {
+		answers := s.Hold(answered(relayed))
+		for range 100 {
+			orders.queryAt(relay, &api.QueryRequest{Tokens: []string{written}})
+		}
+		if s.Run(4 * tick); round > 0 {
+			calls += answers.Count()
+		}
+		answers.Release()
+		s.Run(moment)
+	}
+	s.expect(calls == 4, "once it knew that pages take 200 ms, the relay made %d calls for two bursts of queries", calls)
+}
+
+func TestARelayAsksAShardThatDoesNotAnswerEverMoreSeldom(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	relay, answers := orders.bucket(doc(`"merchant":1`), 1), s.Hold(answered(relayed))
+	for range 4000 {
+		orders.queryAt(relay, &api.QueryRequest{})
+		s.Run(250 * time.Microsecond)
+	}
+	s.expect(answers.Count() <= 20, "%d calls in a second", answers.Count())
+}
+
+func TestFullPagesWaitForTheRowsOfEarlierOnesButPlainPagesDoNot(t *testing.T) {
+	s := begin(t)
+	ids := s.neighbours("ann", 20)
+	for i, id := range ids {
+		s.open(id, i).succeeds()
+	}
+	orders := s.ready(openOrders())
+	s.Run(3 * tick)
+	orders.shard().Gate().Limit = 2 * len(ids)
+	checks := s.Hold(sent(check))
+	var pages []*call
+	for i := range uint32(30) {
+		pages = append(pages, orders.query(&api.QueryRequest{Full: true, Limit: 20 + i}))
+	}
+	s.Run(tick)
+	s.expect(checks.Count() == 2, "%d pages are reading their rows", checks.Count())
+	plain := orders.list()
+	s.Run(moment)
+	plain.succeedsAtOnce().shows(ids...)
+	checks.Release()
+	for _, page := range pages {
+		page.shows(ids...)
+	}
+}

@@ -206,3 +206,18 @@ func TestSlackDelaysOnlyTheWakeUpForPeriodicTimers(t *testing.T) {
 	d.clock.now = 55
 	d.turn(t, "tick", "flush")
 }
+
+func TestALongTurnShowsItsDelayBeforeItEnds(t *testing.T) {
+	d := newDiary()
+	var delays []time.Duration
+	d.Overdue = func() {
+		_, standing := d.MeasureDelay()
+		delays = append(delays, standing)
+	}
+	for range 12 {
+		d.Post(func() { d.clock.now += overdueEvery / 5 })
+	}
+	if d.Turn(); !slices.Equal(delays, []time.Duration{overdueEvery, 2 * overdueEvery}) {
+		t.Errorf("within the turn, the delays were %v", delays)
+	}
+}

@@ -18,11 +18,14 @@ type Terms struct {
 	leaders map[api.ShardID]api.NodeID
 	// ofCatalog is the node's last replica of the catalog that has published anything.
 	ofCatalog api.ReplicaID
+	// needed has the shards in which every majority has this node's replica: see needed.go.
+	needed map[api.ShardID]struct{}
 }
 
 // published belongs to one replica, and is guarded by the lock of its Terms.
 type published struct {
 	term, vectorHash uint64
+	shard            api.ShardID
 }
 
 // Answer turns a round's question into the answer of some run of a node, and reports whether it has one.
@@ -88,7 +91,18 @@ func (r *replica) setLeader(id api.ReplicaID) {
 	ts.leaders[r.shard] = r.nodeOf(id)
 }
 
+// ShardOf returns the shard of a replica that takes part in Raft, or else 0.
+func (ts *Terms) ShardOf(id api.ReplicaID) api.ShardID {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if p := ts.byReplica[id]; p != nil {
+		return p.shard
+	}
+	return 0
+}
+
 func (r *replica) publishTerm() {
+	r.publishNeeded()
 	ts := r.set.Terms
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -100,7 +114,7 @@ func (r *replica) publishTerm() {
 		ts.byReplica = map[api.ReplicaID]*published{}
 	}
 	r.published.term, _, _ = r.log.HardState()
-	r.published.vectorHash = r.rejoin.Hash()
+	r.published.vectorHash, r.published.shard = r.rejoin.Hash(), r.shard
 	if ts.byReplica[r.id] = &r.published; r.shard == api.CatalogShard {
 		ts.ofCatalog = r.id
 	}

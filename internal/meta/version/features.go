@@ -147,6 +147,8 @@ const (
 	FormerShards Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
+	// HelplessLanes has a lane tell its peers that it cannot catch up by refusing its own writes.
+	HelplessLanes Feature = Format7
 	// RowsAcrossEras keeps the catalog's notes of progress, retired names and a standby's tokens when an era begins.
 	RowsAcrossEras Feature = Format7
 )

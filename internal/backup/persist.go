@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -32,6 +33,21 @@ func sleep(ctx context.Context, d time.Duration) {
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
+	}
+}
+
+// repeat has a goroutine do a chore after each pause, until the function that it returns is called.
+func repeat(ctx context.Context, pause time.Duration, chore func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for sleep(ctx, pause); ctx.Err() == nil; sleep(ctx, pause) {
+			chore(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		worker.Wait()
 	}
 }
 

@@ -33,6 +33,16 @@ func (f *follower) followKeys(ctx context.Context, m *archive.Manifest) error {
 	return nil
 }
 
+// keepFollowingKeys follows the keys of later cuts until the function that it returns is called, since a revocation must not
+// wait for hours while a table is restored. Meanwhile the follower must neither fence nor follow keys itself.
+func (f *follower) keepFollowingKeys(ctx context.Context) (stop func()) {
+	return repeat(ctx, idleStep, func(ctx context.Context) {
+		if m, err := f.load(ctx); err == nil && f.fenced { // The next step tells of a failure.
+			_ = f.followKeys(ctx, m)
+		}
+	})
+}
+
 // keyRequests leaves out the keys that the standby has as they are. Each request lists all that stay, so the first makes every revocation.
 // Before data format 7 a single one must have all keys.
 func (f *follower) keyRequests(keys []archive.Key) []*api.FollowKeys {

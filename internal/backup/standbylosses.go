@@ -166,22 +166,14 @@ func (all *tableTokens) renew(ctx context.Context, table api.TableID, had ...str
 // keepChecking checks the tables until the function that it returns is called. So their shards serve again after a
 // power cut, though the follower may be restoring another table, or waiting for the backup or for those very shards.
 func (all *tableTokens) keepChecking(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var checker sync.WaitGroup
-	checker.Go(func() {
-		for sleep(ctx, checkerPause); ctx.Err() == nil; sleep(ctx, checkerPause) {
-			all.mu.Lock()
-			tables := slices.Collect(maps.Keys(all.tables))
-			all.mu.Unlock()
-			for _, table := range tables {
-				_ = all.check(ctx, table, checkTokensEvery) // The next step finds a loss, and tells of a failure.
-			}
+	return repeat(ctx, checkerPause, func(ctx context.Context) {
+		all.mu.Lock()
+		tables := slices.Collect(maps.Keys(all.tables))
+		all.mu.Unlock()
+		for _, table := range tables {
+			_ = all.check(ctx, table, checkTokensEvery) // The next step finds a loss, and tells of a failure.
 		}
 	})
-	return func() {
-		cancel()
-		checker.Wait()
-	}
 }
 
 // loss says why a table must be restored again, or is nil. One that is being restored will have its records counted.

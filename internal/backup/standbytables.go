@@ -60,6 +60,7 @@ func (f *follower) matchTables(ctx context.Context, view *topology.View, m *arch
 			missing[t.fromUs] = append(missing[t.fromUs], c)
 		}
 	}
+	defer f.keepFollowingKeys(ctx)()
 	var noting sync.Mutex
 	for _, atUs := range slices.Sorted(maps.Keys(missing)) {
 		noteToken := func(ctx context.Context, table api.TableID) error {

@@ -10,4 +10,4 @@
 
 **Cost.** After a power cut a standby answers `unavailable` until its follower runs. A follower that is running ends that within about 12 s.
 
-**Test.** `TestAfterAPowerCutAStandbyServesOnceItsFollowerHasCheckedIt`, and `model/standby.pml` with `-DLOSSES`.
+**Test.** `TestAfterAPowerCutAStandbyServesOnceItsFollowerHasCheckedIt`, `TestAStandbysShardRefusesATokenThatNamesOnlyOtherShards`, and `model/standby.pml` with `-DLOSSES`.

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 )
 
@@ -131,7 +132,7 @@ func TestAStandbyKeepsItsIndexesForARecordThatHasGrownByLargeSteps(t *testing.T)
 	}
 }
 
-// interrupting ends a follower when that first reads a table's records, and so has made the table.
+// interrupting calls a function when a follower reads a table's records, and so has made the table. That read fails.
 type interrupting struct {
 	store.Store
 	interrupt func()
@@ -236,5 +237,42 @@ func TestAStandbyTakesManyKeysWithTheirRightsAndRates(t *testing.T) {
 	}
 	if len(has) != 15 || has["service1"].GetRate() != 1 || has["service2"] != nil || len(has["service3"].GetGrants()) != 1 {
 		t.Errorf("the standby has %d keys, the rate %d, and %d grants for the key that was made again", len(has), has["service1"].GetRate(), len(has["service3"].GetGrants()))
+	}
+}
+
+func TestARevocationReachesAStandbyThatIsRestoringATable(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, newSecureRig(t), newSecureRig(t))
+	p.createKey("leaked")
+	p.cut()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	restoring := make(chan struct{})
+	begun := sync.OnceFunc(func() { close(restoring) })
+	p.follow(interrupting{p.place, func() {
+		begun()
+		<-ctx.Done()
+	}}, backup.FollowOptions{})
+	<-restoring
+	if len(p.standby.view().APIKeys()) != 1 {
+		t.Fatal("the key has not come along")
+	}
+	p.revoke("leaked")
+	p.cut()
+	eventually(t, "the key is revoked", func() bool { return len(p.standby.view().APIKeys()) == 0 })
+}
+
+// A restore of directories may undo a split, and the parent then knows nothing of its children's writes.
+func TestAStandbysShardRefusesATokenThatNamesOnlyOtherShards(t *testing.T) {
+	p := smallPair(t)
+	s := p.standby
+	p.check(s.followOnce(p.place, ""))
+	text, err := s.RenewToken(t.Context(), s.tableID())
+	p.check(err)
+	had, err := token.Parse(text)
+	p.check(err)
+	had.Positions[len(had.Positions)-1].Shard += 1000
+	if _, err = s.RenewToken(t.Context(), s.tableID(), had.String()); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("the token gave %v", err)
 	}
 }

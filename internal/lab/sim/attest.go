@@ -28,7 +28,7 @@ type inquiry struct {
 func (k *call) inquire(t *try) {
 	c, truth := k.client, k.client.truths[k.Shard]
 	followers := slices.DeleteFunc(slices.Clone(c.view.Shard(k.Shard).GetMembers()), func(m *api.Member) bool { return m.Node == t.Node })
-	if t.request.GetQuery() == nil || t.Via != 0 || len(k.tries) > 0 || len(followers) == 0 || truth == nil || c.audit || !c.alwaysInquires && c.chance(25) {
+	if t.request.GetQuery() == nil || t.Via != 0 || len(k.tries) > 0 || len(followers) == 0 || truth == nil || c.audit || c.neverInquires || !c.alwaysInquires && c.chance(25) {
 		return
 	}
 	follower := oneOf(c.schedule, followers...)

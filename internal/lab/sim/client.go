@@ -37,8 +37,8 @@ type client struct {
 	refused     bool
 	// first, unless 0, is the replica that its next call asks first.
 	first api.NodeID
-	// alwaysInquires has a follower attest to the leader of every query.
-	alwaysInquires bool
+	// These have a follower attest to the leader of every query, or of none.
+	alwaysInquires, neverInquires bool
 	// homeKey is that of its next call.
 	homeKey *api.GetRequest
 	// lastTry is the try that was last answered, or else the failure of the last call.

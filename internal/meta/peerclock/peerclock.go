@@ -6,10 +6,12 @@
 // one is at least the time that has passed, unless that peer was paused too. Nothing is supposed of what a clock did
 // between its last reading and the beginning, and clocks need not agree.
 //
-// The package keeps no clock and does no I/O. model/pause.pml checks the rule, and journal/bugs/paused-clocks.md has the reasons.
+// The package keeps no clock and does no I/O. model/pause.pml and model/thirdclock.pml check the rules, and
+// journal/bugs/paused-clocks.md has the reasons.
 package peerclock
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -39,6 +41,8 @@ type Reading struct {
 type Readings struct {
 	number uint64
 	all    []Reading
+	// fresh has a bit for each of those that had arrived lately, in their order.
+	fresh uint64
 }
 
 // Earliest returns the earlier of two Readings of one Clocks. It is nil only if both are.
@@ -66,7 +70,9 @@ type peer struct {
 	askedAt, heardAt time.Duration
 	// Until then Readings may be in use that lack a fresh one of this peer.
 	missedUntil time.Duration
-	chosen      bool
+	// Until timesUntil some may be in use that have a fresh one, and until restartedUntil some that have one of an earlier run.
+	timesUntil, restartedUntil time.Duration
+	chosen                     bool
 }
 
 func (p *peer) fresh(now time.Duration) bool { return p != nil && now-p.heardAt < freshFor }
@@ -90,7 +96,7 @@ func (c *Clocks) Hear(r Reading, round uint64, askedAt, now time.Duration) {
 	case round <= p.round:
 		return
 	case r.Run != p.Run:
-		p.missedUntil = c.usedUntil
+		p.missedUntil, p.restartedUntil = c.usedUntil, p.timesUntil
 	}
 	p.Reading, p.round, p.askedAt, p.heardAt = r, round, askedAt, now
 	c.last = nil
@@ -128,13 +134,17 @@ func (c *Clocks) Read(now time.Duration) *Readings {
 	for i := range c.peers {
 		if p := &c.peers[i]; !p.fresh(now) {
 			p.missedUntil = c.usedUntil
+		} else {
+			p.timesUntil = c.usedUntil
 		}
 	}
 	if c.last == nil {
 		c.reads++
 		c.last = &Readings{number: c.reads, all: make([]Reading, len(c.peers))}
 		for i := range c.peers {
-			c.last.all[i] = c.peers[i].Reading
+			if c.last.all[i] = c.peers[i].Reading; c.peers[i].fresh(now) {
+				c.last.fresh |= 1 << i
+			}
 		}
 	}
 	return c.last
@@ -182,4 +192,33 @@ func (c *Clocks) Elapsed(since *Readings, until time.Duration) time.Duration {
 		return Unknown
 	}
 	return longest
+}
+
+// AtLeast returns a time that some peer, chosen or not, has shown to have passed from some Readings until a time on the
+// leader's clock. So one that was not paused together with the chosen ones need be heard only once.
+func (c *Clocks) AtLeast(since *Readings, until time.Duration) (longest time.Duration) {
+	for i, earlier := range since.all {
+		if p := &c.peers[i]; since.fresh&(1<<i) != 0 && p.Run == earlier.Run {
+			longest = max(longest, p.Time-earlier.Time-freshFor+until-p.askedAt)
+		}
+	}
+	return longest
+}
+
+// Missing yields the peers that a round has to wait for, if a pause of any two nodes is to show. There are none
+// once two that can time all Readings in use have answered. Nor does it wait for one that can time none of them.
+func (c *Clocks) Missing(round uint64, now time.Duration) iter.Seq[api.NodeID] {
+	return func(yield func(api.NodeID) bool) {
+		witnesses := 0
+		for i := range c.peers {
+			if p := &c.peers[i]; p.round >= round && now >= p.missedUntil {
+				witnesses++
+			}
+		}
+		for i := 0; i < len(c.peers) && witnesses < 2; i++ {
+			if p := &c.peers[i]; now < p.timesUntil && (p.round < round || now < p.restartedUntil) && !yield(p.Node) {
+				return
+			}
+		}
+	}
 }

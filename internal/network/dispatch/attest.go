@@ -34,6 +34,7 @@ type inquiry struct {
 	// followers is in the order in which they are asked.
 	followers [2]*api.Member
 	began     time.Duration
+	login     bool
 
 	mu              sync.Mutex
 	given           [2]*api.Attestation
@@ -55,16 +56,21 @@ func (k *call) inquire(t router.Try) api.ReplicaID {
 	}
 	now, turn := d.timer.now(), int((uint32(k.routed.Shard)+d.salt)%2)
 	first, second := members[(at+1+turn)%3], members[(at+2-turn)%3]
+	if k.target.login && d.isLocal(first.Node) { // This node's clock is to be the third: see clocks.go.
+		first = second
+	} else if k.target.login && d.isLocal(second.Node) {
+		second = first
+	}
 	rank := d.rankAsAttester(first.Node, now)
 	if other := d.rankAsAttester(second.Node, now); other < rank {
 		first, second, rank = second, first, other
 	}
-	if rank == router.Never {
+	if rank == router.Never || first == second && rank > now {
 		k.stripe.flushLater(d.link(first.Node).prepare(k.routed.Shard))
 		k.stripe.flushLater(d.link(second.Node).prepare(k.routed.Shard))
 		return 0
 	}
-	q := &inquiry{owner: d, shard: k.routed.Shard, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, asked: 1}
+	q := &inquiry{owner: d, shard: k.routed.Shard, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, login: k.target.login, asked: 1}
 	if d.isLocal(first.Node) {
 		if q.given[0], q.answered = d.config.Local.Attest(&api.AttestRequest{Replica: first.Replica, Leader: t.Node}), 1; q.given[0] == nil {
 			return 0
@@ -72,6 +78,9 @@ func (k *call) inquire(t router.Try) api.ReplicaID {
 	} else if l := d.link(first.Node); l.ask(q, first.Replica) {
 		k.stripe.flushLater(l)
 	} else {
+		return 0
+	}
+	if !k.mayRelyOn(first.Node, now) {
 		return 0
 	}
 	k.inquiry = q
@@ -102,6 +111,7 @@ func (q *inquiry) hold(k *call, answer event, now time.Duration) {
 
 // attested takes a follower's reply, which may have no attestation.
 func (q *inquiry) attested(node api.NodeID, a *api.Attestation, now time.Duration) {
+	a = q.judgeClock(node, a, now)
 	q.mu.Lock()
 	q.given[slices.IndexFunc(q.followers[:], func(m *api.Member) bool { return m.Node == node })] = a
 	q.answered++
@@ -123,6 +133,9 @@ func (q *inquiry) step(now time.Duration) (dueAt time.Duration) {
 	}
 	proviso := answer.reply.Proviso
 	holds, stuck := proviso.HoldsBy(q.given[0]) || proviso.HoldsBy(q.given[1]), q.answered == q.asked || now >= q.dueAt
+	if !holds {
+		q.judgeLeadersClock(proviso, now)
+	}
 	switch {
 	case !holds && !stuck:
 		defer q.mu.Unlock()

@@ -20,6 +20,10 @@ type attestingShard struct {
 	*Dispatcher
 	// A follower, by its node, attests to this term. With 0 it refuses, and with -1 it is silent.
 	terms, asked [4]atomic.Int64
+	// The followers' clocks show these times. The leader expects bound, and counts its consistent pages.
+	clocks            [4]atomic.Int64
+	bound, consistent atomic.Int64
+	login             bool
 }
 
 const attestedShard = 5
@@ -78,18 +82,21 @@ func (s *attestingShard) serve(node api.NodeID, conn net.Conn) {
 		var req api.NativeRequest
 		_ = req.UnmarshalVTUnsafe(message)
 		reply := &api.NativeReply{Id: req.Id}
+		if req.Query.GetConsistent() {
+			s.consistent.Add(1)
+		}
 		switch term := s.terms[node].Load(); {
 		case req.Attest != nil:
 			if s.asked[node].Add(1); term < 0 {
 				continue
 			} else if term > 0 && req.Attest.Leader == 1 {
-				reply.Attestation = &api.Attestation{Replica: req.Attest.Replica, Term: api.Term(term)}
+				reply.Attestation = &api.Attestation{Replica: req.Attest.Replica, Term: api.Term(term), Clock: s.clocks[node].Load()}
 			}
 		case req.Query != nil && node != 1:
 			continue
 		case req.Attester != 0:
 			reply.Query = &api.QueryReply{StoppedEarly: true}
-			reply.Proviso = &api.Proviso{Term: 7, Followers: []*api.Proviso_Follower{{Replica: 2}, {Replica: 3}}}
+			reply.Proviso = &api.Proviso{Term: 7, Followers: []*api.Proviso_Follower{{Replica: 2, Latest: s.bound.Load()}, {Replica: 3, Latest: s.bound.Load()}}}
 		case req.Query != nil:
 			reply.Query = &api.QueryReply{}
 		}
@@ -101,7 +108,8 @@ func (s *attestingShard) ask(t *testing.T) (underProviso bool) {
 	t.Helper()
 	k := s.newCall()
 	k.request.Query = &api.QueryRequest{}
-	reply, err := k.do(t.Context(), func(*topology.View) (target, error) { return target{shard: attestedShard, attested: true}, nil })
+	to := target{shard: attestedShard, attested: true, login: s.login}
+	reply, err := k.do(t.Context(), func(*topology.View) (target, error) { return to, nil })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -44,6 +44,8 @@ type target struct {
 	pick uint16
 	// attested says that its leader may answer under a proviso: see attest.go.
 	attested bool
+	// login says that the query is of a unique index.
+	login bool
 	// relays, unless 0, is the shard for which this one only relays: see relays.go.
 	relays api.ShardID
 }
@@ -372,6 +374,9 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	link := k.owner.link(t.Hop())
 	if local := k.owner.config.Local; local != nil && link.suspect.Load() {
 		local.Missed(t.Hop())
+	}
+	if k.target.attested {
+		k.distrustLeases(link)
 	}
 	link = link.toward(k.request.Shard)
 	k.stripe.flushLater(link)

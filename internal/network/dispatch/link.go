@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
@@ -61,6 +62,9 @@ type link struct {
 	open   atomic.Pointer[connection] // nil until the handshake is over
 	// avoidAt is when a refusal may next move the node's calls elsewhere. It is the reader's.
 	avoidAt time.Duration
+	// These two are used only in a main link: see clocks.go.
+	clock       peerclock.Watch
+	pausedUntil atomic.Int64
 	// spokeAt is used only in a main link: see nodeSpokeAt.
 	spokeAt atomic.Int64
 	// Until shunnedUntil the node is the last to be asked for attestations.

@@ -170,6 +170,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 		found.pick = uint16(q.valueID) | 1<<15
 	}
 	found.attested = bucket == 0 && found.pick == 0 && !req.Total && (index.Definition.Unique || !index.Definition.CheckOnRead)
+	found.login = index.Definition.Unique && !index.Definition.CheckOnRead
 	return found, err
 }
 

@@ -86,6 +86,9 @@ func (t *term) startRound() {
 		t.chooseOutsiders()
 	}
 	spared := t.sparedFollower()
+	if t.clocks.third.wanted {
+		spared, t.clocks.third.wanted = 0, false
+	}
 	if t.thrift.spared = nil; spared == 0 {
 		c.toAllAt = c.sentAt
 	}
@@ -109,6 +112,8 @@ func (t *term) startRound() {
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
 	c.waiting = slices.DeleteFunc(c.waiting, func(b barrierRound) bool { return b.req != nil && b.req.Answered() })
+	t.clocks.third.forgetAnswered()
+	t.releaseThirdClock()
 	if t.clocks.InUse(now) && !t.clocks.local && now-c.toAllAt >= peerclock.Interval || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}
@@ -154,6 +159,7 @@ func (t *term) roundAnswered(from api.NodeID, m *wire.ReadIndex) {
 	if m.WantsClock {
 		t.clocks.Hear(peerclock.Reading{Node: from, Run: m.Run, Time: time.Duration(m.Clock)}, m.Round, time.Duration(m.AskedAt), t.Now())
 		t.chooseClocks(m.Round)
+		t.releaseThirdClock()
 	}
 	t.releaseBarriers()
 }

@@ -25,6 +25,7 @@ type clocks struct {
 	// that no other node had a replica of its table either, so that a pause would stop its sources with it.
 	alone, local bool
 	outsiders    []api.NodeID
+	third        thirdClock
 }
 
 func (t *term) asksForClocks() bool {
@@ -70,9 +71,9 @@ func (t *term) Elapsed(since *peerclock.Readings, until time.Duration) time.Dura
 		return 0
 	}
 	if t.proviso.answering {
-		return t.proviso.elapsed(since)
+		return max(t.proviso.elapsed(since), t.clocks.AtLeast(since, until))
 	}
-	return t.clocks.Elapsed(since, until)
+	return max(t.clocks.Elapsed(since, until), t.clocks.AtLeast(since, until))
 }
 
 // chooseOutsiders is called as a round begins.

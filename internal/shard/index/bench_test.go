@@ -284,3 +284,7 @@ func (*benchShard) Causes() *cause.Counter { return nil }
 func (*benchShard) AwaitClocks(done func())                                  { done() }
 func (*benchShard) ReadClocks() *peerclock.Readings                          { return nil }
 func (*benchShard) Elapsed(*peerclock.Readings, time.Duration) time.Duration { return 0 }
+
+func (*benchShard) AwaitThirdClock(*shard.Request, func()) func(func()) {
+	return func(done func()) { done() }
+}

@@ -462,6 +462,10 @@ func (t *term) Barrier(_ *shard.Request, done func()) {
 	t.queueIfLeading(&Step{Kind: Barrier, take: done})
 }
 
+func (*term) AwaitThirdClock(*shard.Request, func()) func(func()) {
+	return func(done func()) { done() }
+}
+
 // UnderProviso leaves it to the test to say whether the leader still led when the call began.
 func (t *term) UnderProviso(req *shard.Request, answer func()) bool {
 	if req.Attester == 0 || req.Proviso != nil {

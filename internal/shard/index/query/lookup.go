@@ -58,7 +58,7 @@ func (s *Server) askSources(req *shard.Request, p plan, positions []token.Positi
 func (s *Server) lookUpNow(req *shard.Request, p plan) {
 	holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
 	if len(holders) == 1 && s.answers(holders[0]) {
-		s.lookUpAfterBarrier(req, p)
+		s.lookUpInEntry(req, p)
 		return
 	}
 	if len(holders) == 1 && s.lookUpSuccessor(req, p, holders[0]) {
@@ -76,7 +76,7 @@ func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) boo
 	if !known || h.Claim || s.state.Unconfirmed(s.env) {
 		return false
 	}
-	s.term.Barrier(req, func() {
+	s.timedBarrier(req, p, func() {
 		if s.state.Refusal(s.env.View()) != nil || s.state.Unconfirmed(s.env) || !s.entries.WasLeased(basis) {
 			s.lookUpAfterBarrier(req, p)
 			return
@@ -86,14 +86,29 @@ func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) boo
 	return true
 }
 
+// lookUpInEntry takes the first way, if that is still open after the barrier.
+func (s *Server) lookUpInEntry(req *shard.Request, p plan) {
+	if answer := func() { s.lookUpAsLeader(req, p, true) }; !s.term.UnderProviso(req, answer) {
+		s.timedBarrier(req, p, answer)
+	}
+}
+
+// timedBarrier is the barrier of an answer that rests on a source lease. While its third clock is late, the lookup tries the second way.
+func (s *Server) timedBarrier(req *shard.Request, p plan, done func()) {
+	p.hedges = true
+	then := s.term.AwaitThirdClock(req, func() { s.findOwner(req, p, s.state.Holders(p.Value), func() {}) })
+	s.term.Barrier(req, func() { then(done) })
+}
+
 // A proviso will do for the barrier, since the holders are read from the log's state, which every later leader has too.
 func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
-	if answer := func() { s.lookUpAsLeader(req, p) }; !s.term.UnderProviso(req, answer) {
+	if answer := func() { s.lookUpAsLeader(req, p, false) }; !s.term.UnderProviso(req, answer) {
 		s.term.Barrier(req, answer)
 	}
 }
 
-func (s *Server) lookUpAsLeader(req *shard.Request, p plan) {
+// lookUpAsLeader follows a barrier. Only a timed one lets it rely on a lease.
+func (s *Server) lookUpAsLeader(req *shard.Request, p plan, timed bool) {
 	if err := s.state.Refusal(s.env.View()); err != nil {
 		req.Fail(err)
 		return
@@ -107,7 +122,7 @@ func (s *Server) lookUpAsLeader(req *shard.Request, p plan) {
 		return
 	}
 	holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
-	if len(holders) == 1 && s.answers(holders[0]) {
+	if timed && len(holders) == 1 && s.answers(holders[0]) {
 		s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
 		return
 	}

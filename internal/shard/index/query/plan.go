@@ -28,6 +28,8 @@ type plan struct {
 	kept bool
 	// movesPassed is how many of the value's moves in this bucket came before the cursor's page.
 	movesPassed uint64
+	// hedges says that the query has another way to its answer, so that a base shard's failure does not end it.
+	hedges bool
 }
 
 func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ plan, refusal *api.Error) {

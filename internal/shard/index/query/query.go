@@ -408,6 +408,7 @@ func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.R
 		switch {
 		case reply.Error.GetCode() == api.Error_SHARD_GONE:
 			gone()
+		case reply.Error != nil && p.hedges:
 		case reply.Error != nil:
 			req.Fail(reply.Error)
 		case req.Reserve(s.env.Rand(), reply.SizeVT()):

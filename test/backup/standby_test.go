@@ -205,7 +205,7 @@ func TestAStandbyReportsItsLagAndRefusesWhatNeedsThePresent(t *testing.T) {
 	if text, _ := s.post(get, "", `{"key": {"id": 1}}`); strings.Contains(text, "lag_ms") {
 		t.Errorf("after the promotion a get gave %s", text)
 	}
-	s.refused(backup.Follow(ctx, s.Client, p.place, backup.FollowOptions{Replace: true}), "takes writes")
+	s.refused(backup.Follow(ctx, s.Client, p.place, backup.FollowOptions{Replace: "1"}), "takes writes")
 }
 
 func TestAStandbyFollowsChangesOfSchema(t *testing.T) {
@@ -328,14 +328,14 @@ type reads struct {
 	seen         sync.Map
 }
 
-func (r *reads) Get(ctx context.Context, name string) ([]byte, error) {
+func (r *reads) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.Contains(name, "/changes-") {
 		r.calls.Add(1)
 		if _, again := r.seen.LoadOrStore(name, true); !again {
 			r.files.Add(1)
 		}
 	}
-	return r.Store.Get(ctx, name)
+	return r.Store.Get(ctx, name, maxBytes)
 }
 
 func TestAStandbyReadsALongBacklogOnce(t *testing.T) {
@@ -367,11 +367,11 @@ type withheld struct {
 	table string
 }
 
-func (w withheld) Get(ctx context.Context, name string) ([]byte, error) {
+func (w withheld) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.HasPrefix(name, "table-"+w.table+"/changes") {
 		return nil, errFaulty
 	}
-	return w.Store.Get(ctx, name)
+	return w.Store.Get(ctx, name, maxBytes)
 }
 
 func TestAPromotionEndsACutThatTheFollowerLeftInPart(t *testing.T) {
@@ -411,7 +411,7 @@ type paused struct {
 	once            sync.Once
 }
 
-func (p *paused) Get(ctx context.Context, name string) ([]byte, error) {
+func (p *paused) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
 	if strings.Contains(name, "/changes-") {
 		p.once.Do(func() {
 			close(p.reached)
@@ -421,7 +421,7 @@ func (p *paused) Get(ctx context.Context, name string) ([]byte, error) {
 			}
 		})
 	}
-	return p.Store.Get(ctx, name)
+	return p.Store.Get(ctx, name, maxBytes)
 }
 
 func TestAFollowerThatWakesAfterAnotherHasTakenOverUndoesNothing(t *testing.T) {
@@ -454,12 +454,12 @@ func TestAStandbyWhoseDisksAreSetBackIsNotPromotedWithLess(t *testing.T) {
 	p.catchUp()
 	p.check(stop())
 	step := &api.StandbyStep{Follower: s.view().Role().Following.Follower}
-	tokens, err := s.StepStandby(ctx, step)
+	noted, err := s.StepStandby(ctx, step)
 	p.check(err)
 
 	t.Log("The shards go back, and the catalog is as if it came from a later copy.")
 	putBack()
-	step.CutUs, step.Tokens = p.backup.Manifest().ThroughUs, tokens
+	step.CutUs, step.Tokens, step.TokensOfUs = p.backup.Manifest().ThroughUs, noted.Tokens, noted.TokensOfUs
 	eventually(t, "the catalog is up", func() bool {
 		_, err := s.StepStandby(ctx, step)
 		return err == nil

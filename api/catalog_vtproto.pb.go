@@ -333,6 +333,7 @@ func (m *Table) CloneVT() *Table {
 	r.ExtendsLeases = m.ExtendsLeases
 	r.Standby = m.Standby.CloneVT()
 	r.PromotedCutMs = m.PromotedCutMs
+	r.HasLostAnIndex = m.HasLostAnIndex
 	if rhs := m.Key; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -833,6 +834,7 @@ func (m *Index) CloneVT() *Index {
 	r.NormalizedLater = m.NormalizedLater
 	r.Strict = m.Strict
 	r.Mistyped = m.Mistyped.CloneVT()
+	r.FirstBuild = m.FirstBuild
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*Range, len(rhs))
 		for k, v := range rhs {
@@ -1851,6 +1853,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if !this.TakenCalls.EqualVT(that.TakenCalls) {
 		return false
 	}
+	if this.HasLostAnIndex != that.HasLostAnIndex {
+		return false
+	}
 	if this.ExtendsLeases != that.ExtendsLeases {
 		return false
 	}
@@ -2608,6 +2613,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if !this.Mistyped.EqualVT(that.Mistyped) {
+		return false
+	}
+	if this.FirstBuild != that.FirstBuild {
 		return false
 	}
 	if this.WithTable != that.WithTable {
@@ -3871,6 +3879,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.HasLostAnIndex {
+		i--
+		if m.HasLostAnIndex {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.TakenCalls != nil {
 		size, err := m.TakenCalls.MarshalToSizedBufferVT(dAtA[:i])
@@ -5327,6 +5347,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.FirstBuild != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBuild))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Mistyped != nil {
 		size, err := m.Mistyped.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6731,6 +6758,9 @@ func (m *Table) SizeVT() (n int) {
 		l = m.TakenCalls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasLostAnIndex {
+		n += 3
+	}
 	if m.ExtendsLeases {
 		n += 3
 	}
@@ -7260,6 +7290,9 @@ func (m *Index) SizeVT() (n int) {
 	if m.Mistyped != nil {
 		l = m.Mistyped.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstBuild != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstBuild))
 	}
 	if m.WithTable {
 		n += 3
@@ -10605,6 +10638,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 117:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostAnIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostAnIndex = bool(v != 0)
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtendsLeases", wireType)
@@ -13897,6 +13950,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBuild", wireType)
+			}
+			m.FirstBuild = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstBuild |= BuildID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 116:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithTable", wireType)

@@ -3,7 +3,7 @@
  * for its term, run and clock at any time during the call, before the leader reads the page or after.
  * One open order and one source, as in invalidate.pml. Leader 1 does not know when leader 2 replaces it, which needs the vote of
  * the follower, or else its own. Any step may be delayed for ever. With -DPAUSE there is no election. Instead all the clocks of
- * leader 1 may stop at any time, or those of the follower, which may also restart. The client has no clock.
+ * leader 1 may stop at any time, or those of the follower, which may also restart. -DELECTION adds the election to that. The client has no clock.
  * Once anybody has seen the order closed, no later page may list it. Each -DNO_* removes one rule, and must fail.
  */
 #define T   2   /* how long a lease lasts */
@@ -45,7 +45,7 @@ end:
   :: d_step { committed -> arrived = true }
   :: d_step { arrived -> shown = true }
   :: d_step { arrived && !elected -> confirmed = true }
-#ifndef PAUSE
+#if !defined(PAUSE) || defined(ELECTION)
   :: d_step { followerTerm = 2; elected = true }
   :: d_step { resigned = true; elected = true }
   :: d_step { elected && !committed -> otherLeased = true; quietAt = now + T }

@@ -101,6 +101,8 @@ type IndexCommand struct {
 	Permit IndexCommand_Permitted `protobuf:"varint,24,opt,name=permit,proto3,enum=ledgerline.wire.IndexCommand_Permitted" json:"permit,omitempty"`
 	// Alone or with `define`: see IndexState.
 	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	// With `records_moves` alone: see IndexState. From format 7 on.
+	GaveUnstampedCursors bool `protobuf:"varint,25,opt,name=gave_unstamped_cursors,json=gaveUnstampedCursors,proto3" json:"gave_unstamped_cursors,omitempty"`
 	// With validated: the values that several records of a rebuild still share. From format 5 on.
 	Shared        []*api.Duplicate `protobuf:"bytes,320,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -256,6 +258,13 @@ func (x *IndexCommand) GetRecordsMoves() bool {
 	return false
 }
 
+func (x *IndexCommand) GetGaveUnstampedCursors() bool {
+	if x != nil {
+		return x.GaveUnstampedCursors
+	}
+	return false
+}
+
 func (x *IndexCommand) GetShared() []*api.Duplicate {
 	if x != nil {
 		return x.Shared
@@ -298,6 +307,8 @@ type IndexState struct {
 	Moves *MoveLog `protobuf:"bytes,21,opt,name=moves,proto3" json:"moves,omitempty"`
 	// Rows may have moved before this build began, or some source has not recorded its moves ever since.
 	MovedBefore bool `protobuf:"varint,22,opt,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
+	// The build dates from data format 5 or earlier, so a cursor without a stamp is its own, from before it recorded moves.
+	GaveUnstampedCursors bool `protobuf:"varint,25,opt,name=gave_unstamped_cursors,json=gaveUnstampedCursors,proto3" json:"gave_unstamped_cursors,omitempty"`
 	// Moves are recorded, and walks are exact. It is set for good by the first leader that hears of data format 6.
 	RecordsMoves bool `protobuf:"varint,23,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
 	// The sources of which the leader may have granted claims that it has yet to log.
@@ -490,6 +501,13 @@ func (x *IndexState) GetMovedBefore() bool {
 	return false
 }
 
+func (x *IndexState) GetGaveUnstampedCursors() bool {
+	if x != nil {
+		return x.GaveUnstampedCursors
+	}
+	return false
+}
+
 func (x *IndexState) GetRecordsMoves() bool {
 	if x != nil {
 		return x.RecordsMoves
@@ -570,7 +588,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x9e\x06\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xd4\x06\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
 	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
@@ -588,13 +606,14 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
 	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12?\n" +
 	"\x06permit\x18\x18 \x01(\x0e2'.ledgerline.wire.IndexCommand.PermittedR\x06permit\x12#\n" +
-	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x121\n" +
+	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x124\n" +
+	"\x16gave_unstamped_cursors\x18\x19 \x01(\bR\x14gaveUnstampedCursors\x121\n" +
 	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\"0\n" +
 	"\tPermitted\x12\r\n" +
 	"\tUNCHANGED\x10\x00\x12\n" +
 	"\n" +
 	"\x06BEGINS\x10\x01\x12\b\n" +
-	"\x04ENDS\x10\x02\"\xc7\a\n" +
+	"\x04ENDS\x10\x02\"\xfd\a\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -622,7 +641,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\x121\n" +
 	"\x06shared\x18\xc0\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\x06shared\x12.\n" +
 	"\x05moves\x18\x15 \x01(\v2\x18.ledgerline.wire.MoveLogR\x05moves\x12!\n" +
-	"\fmoved_before\x18\x16 \x01(\bR\vmovedBefore\x12#\n" +
+	"\fmoved_before\x18\x16 \x01(\bR\vmovedBefore\x124\n" +
+	"\x16gave_unstamped_cursors\x18\x19 \x01(\bR\x14gaveUnstampedCursors\x12#\n" +
 	"\rrecords_moves\x18\x17 \x01(\bR\frecordsMoves\x12)\n" +
 	"\tpermitted\x18\x18 \x03(\rB\v\xca\xf3\x18\aShardIDR\tpermitted\"\x88\x01\n" +
 	"\n" +

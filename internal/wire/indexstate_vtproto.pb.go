@@ -39,6 +39,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	r.Redundant = m.Redundant
 	r.Permit = m.Permit
 	r.RecordsMoves = m.RecordsMoves
+	r.GaveUnstampedCursors = m.GaveUnstampedCursors
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -104,6 +105,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.HasTransfers = m.HasTransfers
 	r.Moves = m.Moves.CloneVT()
 	r.MovedBefore = m.MovedBefore
+	r.GaveUnstampedCursors = m.GaveUnstampedCursors
 	r.RecordsMoves = m.RecordsMoves
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
@@ -289,6 +291,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 		return false
 	}
 	if this.Permit != that.Permit {
+		return false
+	}
+	if this.GaveUnstampedCursors != that.GaveUnstampedCursors {
 		return false
 	}
 	if equal, ok := interface{}(this.Cutover).(interface{ EqualVT(*api.ReshardStep) bool }); ok {
@@ -506,6 +511,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 			return false
 		}
 	}
+	if this.GaveUnstampedCursors != that.GaveUnstampedCursors {
+		return false
+	}
 	if this.ReleasedUs != that.ReleasedUs {
 		return false
 	}
@@ -662,6 +670,18 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.GaveUnstampedCursors {
+		i--
+		if m.GaveUnstampedCursors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Permit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Permit))
@@ -916,6 +936,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.GaveUnstampedCursors {
+		i--
+		if m.GaveUnstampedCursors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Permitted) > 0 {
 		var pksize2 int
@@ -1335,6 +1367,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 	if m.Permit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Permit))
 	}
+	if m.GaveUnstampedCursors {
+		n += 3
+	}
 	if m.Cutover != nil {
 		if size, ok := interface{}(m.Cutover).(interface {
 			SizeVT() int
@@ -1476,6 +1511,9 @@ func (m *IndexState) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.GaveUnstampedCursors {
+		n += 3
 	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
@@ -1957,6 +1995,26 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GaveUnstampedCursors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GaveUnstampedCursors = bool(v != 0)
 		case 42:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cutover", wireType)
@@ -3016,6 +3074,26 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Permitted", wireType)
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GaveUnstampedCursors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GaveUnstampedCursors = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)

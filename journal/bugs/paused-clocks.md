@@ -37,6 +37,8 @@ That leaves one run each, and the host withheld 1.2% in the first. Waits are in 
 
 So a lookup's median went from 0.8 to 1.3 times the bare round trip, which the void runs show too. Between real machines it pays one whole round trip more.
 
+A pause of two replicas together has [a file of its own](../indexes/third-clock.md).
+
 ## A leader that rested while its cluster grew
 
 Schedule 91209 refused a page with "the index's leader may have been paused", long after its last fault. The cluster had begun as one node, where a leader needs no other clocks. That was decided at each round, and a shard that rests has none. So its first leases after the growth had no readings to be timed by. `AwaitClocks` now looks again, and waits for a round. No answer was wrong. `TestAnIndexThatRestedWhileItsClusterGrewAnswersItsFirstQueries` failed without that.

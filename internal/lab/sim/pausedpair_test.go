@@ -112,7 +112,8 @@ func TestAPageGoesByAThirdClockThatWasHeardOnce(t *testing.T) {
 	p := newPausedPair(t, false)
 	p.deleteAmidAPause(2*time.Second, 0)
 	p.sleep(300 * time.Millisecond) // A round goes to every follower within two ticks.
-	if p.isolate(time.Second, time.Second); p.finds() {
+	p.isolate(time.Second, time.Second)
+	if p.sleep(300 * time.Millisecond); p.finds() {
 		t.Error("the page still has the account")
 	}
 }

@@ -54,7 +54,7 @@ func (p *Plan) Cursor(lastEntryKey []byte) string { return p.encode(cursor{key: 
 func (p *Plan) Finish(page *api.QueryReply, end []byte, stamp Stamp) {
 	onward := cursor{key: end, before: p.start.back, back: p.start.back, stamp: stamp}
 	returning := cursor{key: p.start.key, before: p.start.before, back: !p.start.back, stamp: stamp}
-	if stamp.Checked.Lo != nil {
+	if len(stamp.Checked) > 0 {
 		onward.stamp.crossed, returning.stamp.crossed = p.parts(onward, stamp.Checked), p.parts(returning, stamp.Checked)
 	}
 	page.Cursor, page.PreviousCursor = p.encode(onward), p.encode(returning)
@@ -75,10 +75,10 @@ func (c *cursor) above(descending bool) []byte {
 
 func (p *Plan) queryDescends() bool { return p.Descending != p.start.back }
 
-// parts reports whether a span has keys on both sides of a cursor's gap.
-func (p *Plan) parts(c cursor, span KeySpan) bool {
+// parts reports whether some span has keys on both sides of a cursor's gap.
+func (p *Plan) parts(c cursor, spans KeySpans) bool {
 	above := c.above(p.queryDescends())
-	return bytes.Compare(span.Lo, above) < 0 && bytes.Compare(above, span.Hi) <= 0
+	return slices.ContainsFunc(spans, func(s KeySpan) bool { return bytes.Compare(s.Lo, above) < 0 && bytes.Compare(above, s.Hi) <= 0 })
 }
 
 // encode returns "" for a cursor that has no key.

@@ -76,6 +76,11 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 // Local reports whether the index lies on its table's shards.
 func (x *Index) Local() bool { return x.def.Local }
 
+// ShapeIdentity is the same for two definitions with one RowsIdentity just if their rows have the same fields.
+func (x *Index) ShapeIdentity() uint64 {
+	return Hash(fmt.Appendf(nil, "%q %t %t", slices.Sorted(slices.Values(x.names)), x.def.IncludeAll, x.def.Unique))
+}
+
 // RowsIdentity is the same for two definitions just if they give the same records the same places. It is never 0.
 func (x *Index) RowsIdentity() uint64 {
 	d := x.def

@@ -3,6 +3,8 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"sort"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
@@ -16,8 +18,8 @@ type Stamp struct {
 	// Digest is the sum of their digests and of the index's seed.
 	Digest uint64
 	// Checked spans the moves that the page saw only by checks on read. The next page may not hear of those,
-	// so a cursor within it is encoded as crossed.
-	Checked KeySpan
+	// so a cursor within one is encoded as crossed.
+	Checked KeySpans
 	crossed bool
 }
 
@@ -87,18 +89,30 @@ func CutStamp(b []byte) (s Stamp, rest []byte, ok bool) {
 	return s, b[n:], true
 }
 
-// KeySpan has the keys from Lo to Hi, both included. The zero KeySpan has none.
+// KeySpan has the keys from Lo to Hi, both included.
 type KeySpan struct{ Lo, Hi []byte }
 
-// With widens the span to a key, unless that is empty.
-func (s KeySpan) With(key []byte) KeySpan {
-	if len(key) > 0 && (len(s.Lo) == 0 || bytes.Compare(key, s.Lo) < 0) {
-		s.Lo = key
+// KeySpans are in order, and none overlaps another.
+type KeySpans []KeySpan
+
+// maxSpans bounds them. Any further one is joined to its neighbour, which may expire a cursor between the two.
+const maxSpans = 32
+
+// With adds the keys between two. It may change the list that it is given.
+func (all KeySpans) With(a, b []byte) KeySpans {
+	if bytes.Compare(a, b) > 0 {
+		a, b = b, a
 	}
-	if bytes.Compare(key, s.Hi) > 0 {
-		s.Hi = key
+	from := sort.Search(len(all), func(i int) bool { return bytes.Compare(all[i].Hi, a) >= 0 })
+	to := sort.Search(len(all), func(i int) bool { return bytes.Compare(all[i].Lo, b) > 0 })
+	if from == to && len(all) == maxSpans {
+		from = min(from, len(all)-1)
+		to = from + 1
 	}
-	return s
+	if from < to {
+		a, b = slices.MinFunc([][]byte{a, all[from].Lo}, bytes.Compare), slices.MaxFunc([][]byte{b, all[to-1].Hi}, bytes.Compare)
+	}
+	return slices.Replace(all, from, to, KeySpan{a, b})
 }
 
 // OrderBit returns the bit that stands for the index's order in a shard's set of those in which rows have moved.

@@ -68,7 +68,7 @@ func (x *Index) tally(t *Tally, paths []string, row record.Doc, times int64) (am
 }
 
 func (x *Index) amount(row record.Doc, path string) (v record.Value, err error) {
-	if isNested(path) && !x.def.PlainNames {
+	if isNested(path) && (!x.def.PlainNames || !slices.Contains(x.names, path)) {
 		v, err = valueAt(row, path)
 	} else {
 		v, _ = row.Get(path)

@@ -133,6 +133,8 @@ const (
 
 // The features of format 7.
 const (
+	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
+	LastingCursors Feature = Format7
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
 	RankedIncarnations Feature = Format7
 	// AssumedIndexes lets the scans of a census name the index that they count for.

@@ -26,6 +26,8 @@ type shop struct {
 	// indexPage is the answer of each index shard.
 	indexPage *api.ScanReply
 	lastQuery *api.QueryRequest
+	// goesOn is the cursor of the table's pages.
+	goesOn []byte
 }
 
 func (s *shop) View() *topology.View { return s.view }
@@ -79,7 +81,7 @@ func (s *shop) Submit(req *api.NativeRequest, _ func() bool, respond func(*api.N
 		respond(&api.NativeReply{Error: api.Errorf(api.Error_SHARD_GONE, "the index has been dropped or replaced")})
 	default:
 		order := record.Doc{}.With("id", record.Int(1)).With("status", record.Text("open"))
-		respond(&api.NativeReply{Scan: &api.ScanReply{Records: [][]byte{order}, LagMs: new(uint32)}})
+		respond(&api.NativeReply{Scan: &api.ScanReply{Records: [][]byte{order}, LagMs: new(uint32), Cursor: s.goesOn}})
 	}
 }
 
@@ -145,6 +147,26 @@ func TestACopyFromBeforeAnUpgradeLeavesAQueryInexact(t *testing.T) {
 		}
 		if err := <-ended; err != nil || !s.lastQuery.GetInexact() {
 			t.Errorf("async=%v: the shard was asked %v: %v", async, s.lastQuery, err)
+		}
+	}
+}
+
+func TestAScansCursorEndsWithItsRowsShape(t *testing.T) {
+	for include, want := range map[string]api.Error_Code{"status": 0, "note": api.Error_INVALID} {
+		s := newShop(t, version.Format7)
+		s.goesOn = []byte{1}
+		req := &api.ScanRequest{Table: "orders", Index: "pending", Segments: 2, Limit: 1}
+		first, err := s.Scan(t.Context(), req)
+		if err != nil || len(first.Cursor) == 0 {
+			t.Fatal(first, err)
+		}
+		again := ordersWith("open")
+		again.Indexes[0].Build, again.Indexes[0].Definition.Include, req.Cursor = 99, []string{include}, first.Cursor
+		s.catalog.Store(s.view.Apply(&api.Delta{Since: 1, Version: 2, Format: version.Format7, Tables: []*api.Table{again}}))
+		s.Adopt(s.catalog.Load())
+		_, err = s.Scan(t.Context(), req)
+		if refusal, _ := errors.AsType[*api.Error](err); refusal.GetCode() != want {
+			t.Errorf("with %s included: %v", include, err)
 		}
 	}
 }

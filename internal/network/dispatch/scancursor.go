@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // scanCursor is a place in a scan. It names a hash and not a shard, so that it can outlive a split. Encoded, it is
@@ -27,6 +28,8 @@ type scanCursor struct {
 	// is set, since a node of data format 4 could not read it.
 	rows      uint64
 	namesRows bool
+	// shape identifies the fields of those rows from data format 7, and is encoded by an exclusive or with rows.
+	shape uint64
 	// inTable is the place that a census has reached. It counts the rows beyond start and after.
 	inTable []byte
 	// readsTable says that start and after are places in the table, from whose records the index's rows are made.
@@ -47,6 +50,12 @@ func (at *scanCursor) fits(index *api.Index, rows uint64) bool {
 	return at.table == 0 || at.rows == rows || at.rows == 0 && !index.NormalizedLater
 }
 
+// fitsShape is fits for a cursor of any format.
+func (at *scanCursor) fitsShape(index *api.Index, x *schema.Index) bool {
+	rows := x.RowsIdentity()
+	return at.fits(index, rows) || at.rows == rows^x.ShapeIdentity()
+}
+
 func scanChecksum(req *api.ScanRequest, body []byte) uint32 {
 	sum := crc32.ChecksumIEEE(body)
 	if req.Index == "" && req.Segments <= 1 {
@@ -60,13 +69,13 @@ func (at *scanCursor) encode(req *api.ScanRequest) []byte {
 	switch b = binary.BigEndian.AppendUint64(b, at.start); {
 	case len(at.inTable) > 0:
 		b[0] = censusCursorFormat
-		b = append(protowire.AppendBytes(binary.BigEndian.AppendUint64(b, at.rows), at.inTable), at.after...)
+		b = append(protowire.AppendBytes(binary.BigEndian.AppendUint64(b, at.rows^at.shape), at.inTable), at.after...)
 	case at.readsTable:
 		b[0] = tableCursorFormat
-		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.after...)
+		b = append(binary.BigEndian.AppendUint64(b, at.rows^at.shape), at.after...)
 	case at.namesRows:
 		b[0] = indexCursorFormat
-		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.after...)
+		b = append(binary.BigEndian.AppendUint64(b, at.rows^at.shape), at.after...)
 	default:
 		b = append(b, at.after...)
 	}

@@ -82,8 +82,11 @@ func (m *machine) hasLocalRows(value []byte) (found bool) {
 }
 
 // droppedOrders returns the orders of the indexes that a definition leaves without a build. Their rows can then move unseen,
-// and an index that is made again would take their cursors.
+// and an index that is made again would take their cursors. From data format 7 the catalog sees to that, and spares the other indexes.
 func (l *leader) droppedOrders(table *api.Table) (orders uint64) {
+	if table.HasLostAnIndex {
+		return 0
+	}
 	for _, b := range l.builds {
 		succeeds := func(x *api.Index) bool {
 			return schema.NewIndex(table, x.Definition).RowsIdentity() == b.schema.RowsIdentity()

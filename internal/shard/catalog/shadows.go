@@ -60,7 +60,7 @@ func shadowOf(x *api.Index, shards uint32, frozen []*api.Spread, isolated [][]by
 		isolated = isolated[:len(isolated)-1]
 	}
 	return &api.Index{
-		Name: x.Name, Definition: withShards(x.Definition, shards), State: api.Index_SAMPLING, Replaces: x.Build,
+		Name: x.Name, Definition: withShards(x.Definition, shards), State: api.Index_SAMPLING, Replaces: x.Build, FirstBuild: x.FirstBuild,
 		Frozen: widestWithin(frozen, maxFrozenBytes), Declared: x.Declared, Isolated: isolated,
 	}
 }

@@ -314,7 +314,8 @@ func (s *Server) answerPage(req *shard.Request, p plan, whole page) {
 		if refusal.Code == api.Error_NOT_CURRENT {
 			refusal.LagMs = whole.lag.Milliseconds()
 		}
-		req.Fail(refusal)
+		// A leader that has been replaced lacks its successor's moves, and would take that one's cursors for crossed.
+		s.term.Barrier(req, func() { req.Fail(refusal) })
 		return
 	}
 	answer, err := s.answerOf(whole, p.Plan)

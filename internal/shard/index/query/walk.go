@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/moves"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -25,7 +26,7 @@ type walkPart struct {
 	// passedDigest is that of the moves before the cursor's page, unless a row may have crossed the cursor since.
 	passedDigest uint64
 	crossed      bool
-	checked      schema.KeySpan
+	checked      schema.KeySpans
 }
 
 // beginWalk must come before the first reading, so that the next page looks through every move that this one may have missed.
@@ -39,7 +40,7 @@ func (sc *scan) beginWalk() {
 func (sc *scan) noteChecked(was, now []byte) {
 	if p := sc.plan; p.Exact() && !bytes.Equal(was, now) && p.Walks(now) {
 		sc.walk.crossed = sc.walk.crossed || p.Crosses(was, now)
-		sc.walk.checked = sc.walk.checked.With(was).With(now)
+		sc.walk.checked = sc.walk.checked.With(was, now)
 	}
 }
 
@@ -59,18 +60,21 @@ func (s *Server) stampOf(pg page, p plan) (stamp schema.Stamp, ok bool) {
 	if !p.Exact() {
 		return stamp, true
 	}
-	stamp.Digest = s.state.MoveSeed()
-	passed, crossed := stamp.Digest, false
+	seed := s.state.MoveSeed()
+	stamp.Digest = seed
+	passed, crossed := uint64(0), false
 	add := func(bucket int, w walkPart) {
 		passed, crossed = passed+w.passedDigest, crossed || w.crossed
 		stamp.Add(bucket, w.began.Count, w.began.Digest)
-		stamp.Checked = stamp.Checked.With(w.checked.Lo).With(w.checked.Hi)
+		for _, span := range w.checked {
+			stamp.Checked = stamp.Checked.With(span.Lo, span.Hi)
+		}
 	}
 	add(0, pg.walk)
 	for i, w := range pg.otherWalks {
 		add(1+i, w)
 	}
-	return stamp, !crossed && p.FollowsOn(passed)
+	return stamp, !crossed && (p.FollowsOn(seed+passed) || s.state.GaveUnstampedCursors() && p.FollowsOn(passed))
 }
 
 // confirmCursor is Entries.Confirm for a page that may be given a cursor.
@@ -83,22 +87,30 @@ func (s *Server) confirmCursor(req *shard.Request, p plan, reply *wire.Reply) {
 }
 
 func (w walkPart) isZero() bool {
-	return w.began.Count == 0 && w.passedDigest == 0 && !w.crossed && len(w.checked.Lo) == 0
+	return w.began.Count == 0 && w.passedDigest == 0 && !w.crossed && len(w.checked) == 0
 }
 
-func (w walkPart) encode() *wire.WalkPart {
+func (w walkPart) encode(format uint32) *wire.WalkPart {
 	if w.isZero() {
 		return nil
 	}
-	return &wire.WalkPart{
-		Moves: w.began.Count, Digest: w.began.Digest, PassedDigest: w.passedDigest, Crossed: w.crossed,
-		CheckedLo: w.checked.Lo, CheckedHi: w.checked.Hi,
+	part := &wire.WalkPart{Moves: w.began.Count, Digest: w.began.Digest, PassedDigest: w.passedDigest, Crossed: w.crossed}
+	if len(w.checked) == 0 {
+		return part
 	}
+	part.CheckedLo, part.CheckedHi = w.checked[0].Lo, w.checked[len(w.checked)-1].Hi
+	for i := 1; i < len(w.checked) && version.Has(format, version.LastingCursors); i++ {
+		part.CheckedGaps = append(part.CheckedGaps, w.checked[i-1].Hi, w.checked[i].Lo)
+	}
+	return part
 }
 
-func walkPartOf(w *wire.WalkPart) walkPart {
-	return walkPart{
-		began: moves.Position{Count: w.GetMoves(), Digest: w.GetDigest()}, passedDigest: w.GetPassedDigest(), crossed: w.GetCrossed(),
-		checked: schema.KeySpan{Lo: w.GetCheckedLo(), Hi: w.GetCheckedHi()},
+func walkPartOf(part *wire.WalkPart) walkPart {
+	w := walkPart{began: moves.Position{Count: part.GetMoves(), Digest: part.GetDigest()}, passedDigest: part.GetPassedDigest(), crossed: part.GetCrossed()}
+	if len(part.GetCheckedLo()) > 0 {
+		for ends := range slices.Chunk(slices.Concat([][]byte{part.CheckedLo}, part.CheckedGaps, [][]byte{part.CheckedHi}), 2) {
+			w.checked = w.checked.With(ends[0], ends[len(ends)-1])
+		}
 	}
+	return w
 }

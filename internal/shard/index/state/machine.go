@@ -81,7 +81,7 @@ func (m *Machine) Apply(command []byte) any {
 	source, isSource := m.SourceOfCommand(c)
 	if c.RecordsMoves && !m.saved.RecordsMoves {
 		// The sources of a build from data format 5 may go on moving rows without a record, until they hear of format 6.
-		m.saved.RecordsMoves, m.saved.MovedBefore = true, m.Index != nil
+		m.saved.RecordsMoves, m.saved.MovedBefore, m.saved.GaveUnstampedCursors = true, m.Index != nil, c.GaveUnstampedCursors
 	}
 	switch {
 	case !isSource: // A cutover has overtaken a claim, or a chunk that was late anyway.

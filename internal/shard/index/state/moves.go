@@ -19,13 +19,20 @@ func (s *State) Moves() moves.Log {
 // RecordsMoves is false until the shard has logged that the cluster is at data format 6. No exact page may come before that.
 func (s *State) RecordsMoves() bool { return s.saved.RecordsMoves }
 
-// MoveSeed is 0 if the build may share cursors with others: every source had a record of moves when it began, with none in it.
+// MoveSeed is the same for the builds that may share cursors. This one shares none unless every source had a record of moves
+// when it began, with none in it. Nor does it share those of an index that was dropped, since rows may then have moved unseen.
 func (s *State) MoveSeed() uint64 {
-	if !s.saved.MovedBefore {
-		return 0
+	switch {
+	case s.saved.MovedBefore:
+		return moves.Seed(uint32(s.Index.Build))
+	case s.Index.FirstBuild != 0:
+		return moves.Seed(^uint32(s.Index.FirstBuild))
 	}
-	return moves.Seed(uint32(s.Index.Build))
+	return 0
 }
+
+// GaveUnstampedCursors reports whether a cursor without the seed is this build's own, from before all its recorded moves.
+func (s *State) GaveUnstampedCursors() bool { return s.saved.GaveUnstampedCursors }
 
 // MovesIn yields the moves among the mutations of whole changes, each with its value.
 func MovesIn(mutations []*wire.Mutation) iter.Seq2[[]byte, *wire.Move] {

@@ -23,7 +23,7 @@ const (
 
 // leaseEnd is the last end that the catalog has logged for this leader.
 type leaseEnd struct {
-	// needed says that the table's leases may be extended, by its logged definition or by the view.
+	// needed says that the table's leases may be extended, by its logged definition or by a first end in the view.
 	needed, logged bool
 	// It covers the grants from before askedAt, whose extensions have run out at overAt.
 	askedAt, overAt time.Duration
@@ -32,11 +32,11 @@ type leaseEnd struct {
 
 // followExtensions must be called at the election, before anything depends on leases, and at each tick.
 // The catalog extends nothing until it has logged a first end, which thus shows that every later leader will follow this rule.
-// After a restore the log may lack the definition again, but the view is then confirmed.
+// After a restore the log may lack the definition again, but the view is then confirmed, and has that end.
 func (ls *lessor) followExtensions() {
 	l, view := ls.leader, ls.leader.term.View()
 	listed := view.Shard(l.id)
-	ls.end.needed = ls.end.needed || l.table.GetExtendsLeases() || view.Table(listed.GetTable()).GetExtendsLeases()
+	ls.end.needed = ls.end.needed || l.table.GetExtendsLeases() || listed.GetLeasesEnded() != 0
 	if l.table.GetExtendsLeases() && listed != nil && listed.LeasesEnded == 0 && !ls.end.logged {
 		ls.askToEndLeases()
 	}

@@ -116,3 +116,26 @@ func TestTheMarkOfAWriteThatWasNeverProposedStopsNoPage(t *testing.T) {
 	}
 	xfail.Known(t, "a marked row waits for its stalled source", broken)
 }
+
+// A successor whose view is old would have nothing to tell it that leases may be extended.
+func TestNoFirstEndOfLeasesComesBeforeTheSourcesLogHasTheRule(t *testing.T) {
+	s := begin(t)
+	s.open("ann", 1).succeeds()
+	s.ready(openOrders()).list().shows("ann")
+	s.Hold(func(step *shardtest.Step) bool { return changes(step) || sent(intent)(step) })
+	s.closeOrder("ann").waits(moment)
+
+	source, ended := s.home("ann"), false
+	unlogged := s.Hold(commits(source))
+	s.Catalog = func(from api.ShardID, req *wire.CatalogRequest) *wire.CatalogReply {
+		ended = ended || from == source.ID && req.GetEndLeases()
+		return &wire.CatalogReply{Unextended: req.GetExtendLeases().GetSources()}
+	}
+	s.table.ExtendsLeases = true
+	s.Publish(s.table)
+	s.Run(2 * time.Second)
+	s.expect(!ended, "the catalog may extend its leases from now on")
+	unlogged.Release()
+	s.Run(time.Second)
+	s.expect(ended, "its leases can never be extended")
+}

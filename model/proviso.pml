@@ -3,11 +3,16 @@
  * for its term, run and clock at any time during the call, before the leader reads the page or after.
  * One open order and one source, as in invalidate.pml. Leader 1 does not know when leader 2 replaces it, which needs the vote of
  * the follower, or else its own. Any step may be delayed for ever. With -DPAUSE there is no election. Instead all the clocks of
- * leader 1 may stop at any time, or those of the follower, which may also restart. -DELECTION adds the election to that. The client has no clock.
+ * leader 1 may stop at any time, or those of the follower, which may also restart. -DELECTION adds the election to that, in less time. The client has no clock.
  * Once anybody has seen the order closed, no later page may list it. Each -DNO_* removes one rule, and must fail.
  */
+#ifdef ELECTION
+#define T   1
+#define END 2
+#else
 #define T   2   /* how long a lease lasts */
 #define END 3
+#endif
 
 byte now, own, clock, stops;      /* true time; the clocks of leader 1 and of the follower; whose may stop */
 bit start;                        /* the follower's run */

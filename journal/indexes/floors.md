@@ -58,3 +58,6 @@ Their gain rests on the one run above, in which something else changed too.
   Those are the rules of any failover, and the deleted model allowed a leader that never gives a floor.
 
 `TestASourceMarksEveryCloseThoughAnOlderLeaderOffersAFloor` and `TestAnIndexLeaderOffersNoFloor` hold this program to its two halves. The six scenarios, the model and the five planted bugs of floors went with the code.
+
+We also ran the main job on three real nodes at 2,000 operations a second with four merchants, which is enough for 0.2.0 to give floors. Nodes were restarted six times, to and fro between 0.2.0 and this program, so that
+index leaders of each kind had sources of each. None of 160,000 answers was wrong, no call failed, and the audit passed. That was one run, and no counter showed the floors.

@@ -865,7 +865,10 @@ type ShardChangesReply struct {
 	// For a backup, from format 6 on: how many eras the shard's hashes have had, with the first.
 	Eras uint32 `protobuf:"varint,8,opt,name=eras,proto3" json:"eras,omitempty"`
 	// As in ChangesReply.
-	LastStampMs   int64 `protobuf:"varint,9,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
+	LastStampMs int64 `protobuf:"varint,9,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
+	// With a first position, if the shard keeps older changes of some hashes than of others: positions that divide `to`,
+	// in order, and take its place. From format 7 on.
+	Starts        []*FeedPosition `protobuf:"bytes,10,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +964,13 @@ func (x *ShardChangesReply) GetLastStampMs() int64 {
 		return x.LastStampMs
 	}
 	return 0
+}
+
+func (x *ShardChangesReply) GetStarts() []*FeedPosition {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
 }
 
 // Progress is how far a consumer or a backup has said that it is. It is only for people, and holds nothing back.
@@ -1286,7 +1296,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12\x1d\n" +
 	"\n" +
 	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xbe\x02\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xf3\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1297,7 +1307,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
 	"\x05pasts\x18\a \x03(\x04R\x05pasts\x12\x12\n" +
 	"\x04eras\x18\b \x01(\rR\x04eras\x12\"\n" +
-	"\rlast_stamp_ms\x18\t \x01(\x03R\vlastStampMs\"\xd1\x01\n" +
+	"\rlast_stamp_ms\x18\t \x01(\x03R\vlastStampMs\x123\n" +
+	"\x06starts\x18\n" +
+	" \x03(\v2\x1b.ledgerline.v1.FeedPositionR\x06starts\"\xd1\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1360,12 +1372,13 @@ var file_api_changes_proto_depIdxs = []int32{
 	5,  // 8: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
 	6,  // 9: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
 	4,  // 10: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
-	11, // 11: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 11: ledgerline.v1.ShardChangesReply.starts:type_name -> ledgerline.v1.FeedPosition
+	11, // 12: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_changes_proto_init() }

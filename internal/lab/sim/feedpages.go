@@ -86,7 +86,7 @@ func (p *feedPages) send(c *changefeed.Call) {
 		return
 	}
 	shard, whole := schema.SpanShard(table, changefeed.Span(c.Request.From))
-	if !whole {
+	if !whole || c.Shard != 0 && shard != c.Shard {
 		p.reader.Withdraw(c)
 		p.step()
 		return

@@ -13,8 +13,10 @@ import (
 const (
 	// AnswerBytes is about the most that a shard sends at a time, unless the changes of one commit time are larger.
 	AnswerBytes = 256 << 10
-	// WatchWait is how long a shard holds a call when it has nothing, and how often a watch then passes on its cursor.
-	WatchWait = 2 * time.Second
+	// shardWait is how long a shard holds a call when it has nothing.
+	shardWait = 2 * time.Second
+	// WatchWait is how often a watch without changes passes on its cursor. Every shard that serves has answered by then.
+	WatchWait = shardWait + time.Second
 	// A shard is not asked again so soon after it had no more. That bounds the calls to a busy one, and is most of a
 	// change's delay.
 	watchPace = 30 * time.Millisecond
@@ -27,6 +29,9 @@ type Call struct {
 	Request *api.ShardChangesRequest
 	// Pause is how long the driver waits before it sends the request.
 	Pause time.Duration
+	// Shard, unless 0, is the only one that may be asked. If another has the hashes by then, the call is withdrawn, since
+	// that one may have those of other parts too (meeting.go).
+	Shard api.ShardID
 	part  *part
 }
 
@@ -42,12 +47,11 @@ func (r *Reader) Calls(view *topology.View, now time.Time) (calls []*Call) {
 			behind++
 		}
 	}
-	for rest := r.parts; len(rest) > 0; {
-		run := rest[:runLength(table, rest)]
-		rest = rest[len(run):]
-		meetAt := int64(0)
-		if r.page.watching && r.req.Backup == nil && r.untilUs() == 0 {
-			meetAt = meetingTime(run)
+	for first := 0; first < len(r.parts); {
+		run := r.parts[first:][:runLength(table, r.parts[first:])]
+		meetAt, shard := r.meetingTime(table, first, len(run)), api.ShardID(0)
+		if first += len(run); table != nil {
+			shard, _ = schema.SpanShard(table, Span(run[0].at))
 		}
 		room := maxCallsPerShard
 		for _, p := range run {
@@ -61,14 +65,17 @@ func (r *Reader) Calls(view *topology.View, now time.Time) (calls []*Call) {
 			}
 			if ask := r.requestOf(p, behind, meetAt); ask != nil {
 				room--
-				calls = append(calls, &Call{Request: ask, Pause: max(p.nextAt.Sub(now), 0), part: p})
+				calls = append(calls, &Call{Request: ask, Pause: max(p.nextAt.Sub(now), 0), Shard: shard, part: p})
 			}
 		}
 	}
 	calls = r.makeRoomForLarge(calls)
 	for _, c := range calls {
-		c.part.asking, c.part.nextAt = true, now.Add(c.Pause+watchPace)
-		c.part.meeting = c.Request.UntilUs != r.untilUs()
+		p := c.part
+		p.asking, p.nextAt, p.currentUntil = true, now.Add(c.Pause+watchPace), now.Add(WatchWait)
+		if p.met, p.meetAt = false, 0; c.Request.UntilUs != r.untilUs() {
+			p.current, p.meetAt = false, c.Request.UntilUs
+		}
 	}
 	return calls
 }
@@ -97,7 +104,7 @@ func byNeed(run []*part) []*part {
 
 // requestOf returns nil if the part has nothing to ask.
 func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChangesRequest {
-	if p.asking || p.held != nil || p.current && (!r.page.watching || p.at.TimeUs == meetAt) {
+	if p.asking || p.held != nil || p.current && !r.page.watching && meetAt == 0 || p.met && p.at.TimeUs == meetAt {
 		return nil
 	}
 	ask := &api.ShardChangesRequest{
@@ -105,10 +112,13 @@ func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChanges
 		LongPasts: r.req.LongPasts, IgnoresUnchanged: r.req.IgnoresUnchanged,
 	}
 	switch {
-	case p.at.TimeUs < meetAt:
-		ask.UntilUs, sharers = meetAt, len(r.parts)
+	case p.at.TimeUs == 0 || p.at.Snapshot != nil:
+	case meetAt != 0:
+		if ask.UntilUs = meetAt; p.current {
+			sharers = len(r.parts)
+		}
 	case p.current:
-		ask.WaitMs, sharers = uint32(WatchWait.Milliseconds()), len(r.parts)
+		ask.WaitMs, sharers = uint32(shardWait.Milliseconds()), len(r.parts)
 	}
 	ask.Limit, ask.MaxBytes = uint32(max(r.page.rows/sharers, 1)), uint32(min(max(r.page.bytes/sharers, 1),
 		AnswerBytes))
@@ -134,59 +144,4 @@ func (r *Reader) makeRoomForLarge(calls []*Call) []*Call {
 		made = append(made, c)
 	}
 	return made
-}
-
-// followShards divides the parts that have come to lie on several shards, and joins those on one that have come equally
-// far.
-func (r *Reader) followShards(table *api.Table) {
-	parts := make([]*part, 0, len(r.parts))
-	for _, p := range r.parts {
-		_, whole := schema.SpanShard(table, Span(p.at))
-		switch last := len(parts) - 1; {
-		case p.asking || p.held != nil:
-			parts = append(parts, p)
-		case !whole:
-			for _, at := range Divide(table, p.at) {
-				parts = append(parts, &part{at: at, throughUs: p.throughUs})
-			}
-		case last >= 0 && !parts[last].asking && parts[last].held == nil && Alike(parts[last].at, p.at) &&
-			together(table, parts[last], p):
-			joined := p.at.CloneVT()
-			joined.First = parts[last].at.First
-			parts[last] = &part{at: joined, throughUs: joined.TimeUs}
-		default:
-			parts = append(parts, p)
-		}
-	}
-	r.parts = parts
-}
-
-func together(table *api.Table, first, last *part) bool {
-	_, whole := schema.SpanShard(table, &api.HashSpan{First: first.at.First, Last: last.at.Last})
-	return whole
-}
-
-// runLength returns how many of the first parts lie on one shard.
-func runLength(table *api.Table, parts []*part) int {
-	n := 1
-	for table != nil && n < len(parts) && together(table, parts[0], parts[n]) {
-		n++
-	}
-	return n
-}
-
-// meetingTime returns where the parts of a merged shard wait for each other, so that they can be joined, or 0. Apart,
-// each reads all its rows.
-func meetingTime(run []*part) int64 {
-	first, last := run[0].at.TimeUs, run[0].at.TimeUs
-	for _, p := range run {
-		if p.at.Snapshot != nil || p.at.TimeUs == 0 {
-			return 0
-		}
-		first, last = min(first, p.at.TimeUs), max(last, p.at.TimeUs)
-	}
-	if first == last {
-		return 0
-	}
-	return last
 }

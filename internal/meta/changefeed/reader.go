@@ -15,6 +15,10 @@ const (
 	pageBytes                    = 2 << 20
 	// A call that has failed for now is made again after this.
 	retryPause = 100 * time.Millisecond
+	// An answer from before a page began tells for so long that its part has no more.
+	answerLife = 250 * time.Millisecond
+	// A watch's page waits for so long to hear anew of the parts whose answers are older.
+	renewalLinger = time.Second
 )
 
 // Reader makes pages of a feed out of its shards' answers. It has no clock and does no I/O: its driver makes the calls
@@ -54,8 +58,11 @@ type part struct {
 	held   *api.ShardChangesReply
 	// heard says that it has had an answer, and current that the last one left nothing out.
 	heard, current bool
-	// meeting says that its last call was only to catch up with its neighbours, so there may be more.
-	meeting bool
+	// answeredAt is when that answer came. It stays good until currentUntil, which a call that waits for more puts off.
+	answeredAt, currentUntil time.Time
+	// meetAt, unless 0, is the time at which its last call was to end, so that it meets its neighbours. met says that it has.
+	meetAt int64
+	met    bool
 	// starting says that it has only been given its first position, so its lag is a mere bound.
 	starting bool
 	// leads says that it has the oldest changes, which were more than its share, and that the page waits for them.
@@ -120,7 +127,7 @@ func (r *Reader) Source(view *topology.View) (*api.Table, error) {
 func (r *Reader) BeginPage(now time.Time, linger, wait time.Duration) {
 	r.page = page{
 		rows: int(min(cmp.Or(r.req.Limit, defaultPageRows), maxPageRows)), bytes: pageBytes,
-		lingerUntil: now.Add(linger), waitUntil: now.Add(wait), watching: linger == 0,
+		began: now, lingerUntil: now.Add(linger), waitUntil: now.Add(wait), watching: linger == 0,
 	}
 }
 
@@ -140,7 +147,8 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	if !settled && !lingered {
 		return nil
 	}
-	if r.take(); r.anyPart(func(p *part) bool { return p.leads || r.awaitsOldest(p) }) {
+	r.take()
+	if r.lapse(now) || r.anyPart(func(p *part) bool { return p.leads || r.awaitsOldest(p) }) {
 		return nil
 	}
 	current := !r.anyPart(func(p *part) bool { return !p.current })
@@ -150,6 +158,20 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	}
 	page.watching = page.watching || current
 	return nil
+}
+
+// lapse stops counting on answers that have grown old: while a watch's caller dealt with the last page, or since their
+// shard has gone silent. It reports whether some of those parts can ask again at once, for which the page then lingers.
+func (r *Reader) lapse(now time.Time) (renews bool) {
+	for _, p := range r.parts {
+		if p.current && !now.Before(p.currentUntil) && (p.asking || p.answeredAt.Before(r.page.began)) {
+			p.current, renews = false, renews || !p.asking
+		}
+	}
+	if renews = renews && !r.page.full(); renews {
+		r.page.lingerUntil = now.Add(renewalLinger)
+	}
+	return renews
 }
 
 // WakeAt returns when the page may be done though no answer comes, or false if it cannot be.
@@ -163,9 +185,10 @@ func (r *Reader) WakeAt(now time.Time) (time.Time, bool) {
 
 func (r *Reader) anyPart(is func(*part) bool) bool { return slices.ContainsFunc(r.parts, is) }
 
-// Answer takes the reply to a call.
+// Answer takes the reply to a call, with the time at which that came.
 func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p := c.part
+	p.answeredAt, p.currentUntil = now, now.Add(answerLife)
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
 	p.pasts, p.eras = reply.Pasts, reply.Eras
 	r.lastStampMs = max(r.lastStampMs, reply.LastStampMs)
@@ -174,6 +197,7 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	}
 	if p.at.TimeUs == 0 { // A node of version 0.1.0 tells no more than the position.
 		r.trimmed = Higher(r.trimmed, cmp.Or(reply.Trimmed, LastRankAt(reply.To.TimeUs)))
+		r.divideStart(p)
 	} else if len(reply.Changes) > 0 && reply.Changes[0].TimeUs > p.at.TimeUs {
 		// Even if no page has room for the answer, the part has come to just before its first change.
 		p.at = p.at.CloneVT()
@@ -198,7 +222,7 @@ func (r *Reader) Fail(c *Call, why *api.Error, now time.Time) bool {
 	return why.Code == api.Error_UNAVAILABLE || why.Code == api.Error_OVERLOADED
 }
 
-// Withdraw ends a call whose hashes have come to lie on several shards.
+// Withdraw ends a call whose hashes have come to lie on other shards.
 func (r *Reader) Withdraw(c *Call) {
 	*c.part = part{at: c.part.at, throughUs: c.part.throughUs}
 }
@@ -214,7 +238,9 @@ func (r *Reader) TimedOut() *api.Error {
 }
 
 // KnowsLag reports whether the last page's lag is more than a bound from where the reader has just started.
-func (r *Reader) KnowsLag() bool { return !r.anyPart(func(p *part) bool { return p.starting }) }
+func (r *Reader) KnowsLag() bool {
+	return !r.anyPart(func(p *part) bool { return p.starting && !p.met })
+}
 
 // HeldBytes returns the size of the changes that the reader has, and has not yet returned in a page.
 func (r *Reader) HeldBytes() int {
@@ -231,6 +257,7 @@ type page struct {
 	rows, bytes int
 	// answers are those that the changes have come from.
 	answers []*api.ShardChangesReply
+	began   time.Time
 	// The page lingers for the slower shards, so that the fast ones cannot fill every page. If it has no changes, it
 	// then waits for some.
 	lingerUntil, waitUntil time.Time
@@ -279,9 +306,10 @@ func (r *Reader) takeAnswer(p *part) {
 	page.rows, page.bytes = page.rows-len(reply.Changes), page.bytes-reply.SizeVT()
 	p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
 	more := reply.More && (p.at.TimeUs != 0 || !r.endsAt(reply.To))
-	p.starting = p.at.TimeUs == 0 && more
-	p.at, p.held, p.current, p.throughUs = reply.To, nil, !more, reply.To.TimeUs
-	if p.current && !p.meeting {
+	p.met = p.meetAt != 0 && reply.To.TimeUs == p.meetAt
+	p.starting = p.at.TimeUs == 0 && more || p.starting && p.met && len(reply.Changes) == 0
+	p.at, p.held, p.current, p.throughUs = reply.To, nil, !more && p.meetAt == 0, reply.To.TimeUs
+	if p.current {
 		p.throughUs = reply.NowUs
 	} else {
 		p.nextAt = time.Time{}
@@ -298,11 +326,11 @@ func (r *Reader) finish(now time.Time) *api.ChangesReply {
 		cursor.Positions = append(cursor.Positions, p.at)
 		reply.InSnapshot = reply.InSnapshot || p.at.Snapshot != nil
 		reply.InTransaction = reply.InTransaction || p.at.Next != nil
-		if !p.current || p.meeting {
+		if !p.current {
 			reply.More, reply.LagMs = true, max(reply.LagMs, uint64(max(nowUs-p.throughUs, 0)/1000))
 		}
 	}
 	r.placed = true
-	reply.Cursor, r.saidMore = cursor.String(), r.anyPart(func(p *part) bool { return !p.current })
+	reply.Cursor, r.saidMore = cursor.String(), reply.More
 	return reply
 }

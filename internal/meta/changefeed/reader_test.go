@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 // watchToEnd watches a table each of whose shards has some changes of one size, until a page says that there is no
@@ -54,5 +55,65 @@ func TestAReaderOfManyShardsHoldsOnlyAFewLargeChanges(t *testing.T) {
 func TestAWatchSaysAtOnceThatItHasCaughtUp(t *testing.T) {
 	if got, _ := watchToEnd(t, 3, 0, 10); got != 0 {
 		t.Errorf("it got %d changes", got)
+	}
+}
+
+// idleWatch is a watch of two shards that has caught up, and has a call waiting at each.
+func idleWatch(t *testing.T, now time.Time) (*Reader, *topology.View, []*Call) {
+	view := viewOfShards(2)
+	r, err := NewReader(&api.ChangesRequest{Table: "t", Start: api.ChangesRequest_NOW})
+	if err != nil || r.Bind(view) != nil {
+		t.Fatal("the reader does not start")
+	}
+	r.BeginPage(now, 0, 0)
+	for _, c := range r.Calls(view, now) {
+		answerAt(r, c, now)
+	}
+	if page := r.Page(now); page == nil || page.More {
+		t.Fatalf("the first page is %v", page)
+	}
+	r.BeginPage(now, 0, WatchWait)
+	return r, view, r.Calls(view, now)
+}
+
+func answerAt(r *Reader, c *Call, now time.Time, changes ...*api.Change) {
+	to := c.Request.From.CloneVT()
+	to.TimeUs = now.UnixMicro()
+	r.Answer(c, &api.ShardChangesReply{To: to, NowUs: to.TimeUs, Changes: changes}, now)
+}
+
+func TestAWatchSaysMoreOnceAShardIsSilent(t *testing.T) {
+	now := time.Unix(1, 0)
+	r, view, calls := idleWatch(t, now)
+	answerAt(r, calls[0], now.Add(shardWait))
+	if page := r.Page(now.Add(shardWait)); page != nil {
+		t.Fatalf("a page comes before the other shard is due: %v", page)
+	}
+	r.Calls(view, now.Add(shardWait))
+	if page := r.Page(now.Add(WatchWait)); !page.GetMore() || page.LagMs != uint64(WatchWait.Milliseconds()) {
+		t.Errorf("got %v", page)
+	}
+}
+
+func TestAWatchAsksAgainIfItsAnswersHaveWaitedForItsCaller(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		now := time.Unix(1, 0)
+		r, view, calls := idleWatch(t, now)
+		answerAt(r, calls[0], now.Add(time.Second), &api.Change{})
+		answerAt(r, calls[1], now.Add(time.Second))
+		now = now.Add(time.Minute)
+		r.BeginPage(now, 0, WatchWait)
+		if page := r.Page(now); page != nil {
+			t.Fatalf("a page is made of old answers alone: %v", page)
+		}
+		for _, c := range r.Calls(view, now) {
+			if answers {
+				answerAt(r, c, now, &api.Change{})
+			}
+		}
+		page := r.Page(now.Add(renewalLinger))
+		if answers && (len(page.GetChanges()) != 3 || page.More) || !answers && (len(page.GetChanges()) != 1 || page.LagMs != 60_000) {
+			t.Errorf("if the shards answer is %t, and the page is %v", answers, page)
+		}
 	}
 }

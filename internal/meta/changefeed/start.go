@@ -1,9 +1,28 @@
 package changefeed
 
-import "github.com/ledgerline/ledgerline/api"
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+)
 
 // A shard gives a first position in one call, and its changes in the next. The oldest position is the shard's floor or
 // near it, so any trim in between may expire it. A caller who has no cursor yet has lost nothing by that.
+
+// divideStart replaces a part by several, if its answer has several first positions.
+func (r *Reader) divideStart(p *part) {
+	var parts []*part
+	for _, start := range p.held.Starts {
+		each := *p
+		each.at = &api.FeedPosition{First: start.First, Last: start.Last}
+		each.held = &api.ShardChangesReply{To: start, More: p.held.More, NowUs: p.held.NowUs}
+		parts = append(parts, &each)
+	}
+	if len(parts) > 0 {
+		at := slices.Index(r.parts, p)
+		r.parts = slices.Replace(r.parts, at, at+1, parts...)
+	}
+}
 
 // startAgain has a part whose position has expired ask for a new one, as if the call had come later. It reports false
 // if that could leave a gap.
@@ -18,7 +37,8 @@ func (r *Reader) startAgain(p *part) bool {
 // awaitsOldest reports whether the first page waits for a part's oldest changes. A watch would otherwise give out the
 // bare position, and could then not start again.
 func (r *Reader) awaitsOldest(p *part) bool {
-	return !r.placed && r.req.Start == api.ChangesRequest_OLDEST && p.starting && p.held == nil && p.failure == nil
+	return !r.placed && r.req.Start == api.ChangesRequest_OLDEST && p.starting && p.held == nil && p.failure == nil &&
+		(!p.met || len(r.page.changes) == 0) // Those that it waits for may fill many pages.
 }
 
 // endsAt reports whether the request wants nothing beyond a first position, so that no second call is needed.

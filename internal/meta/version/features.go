@@ -137,6 +137,8 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
+	FeedStarts Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
 )

@@ -46,6 +46,8 @@ type feedAnswer struct {
 	call  *changefeed.Call
 	reply *api.ShardChangesReply
 	err   error
+	// cameAt may be long before the answer is taken, while a watch's caller deals with a page.
+	cameAt time.Time
 }
 
 // Changes reads one page of a table's change feed. It is empty and has no more only if every shard has said so.
@@ -91,6 +93,7 @@ func (d *Dispatcher) Watch(ctx context.Context, req *api.ChangesRequest) iter.Se
 				if err = r.makeCalls(time.Now()); !yield(page, nil) {
 					return
 				}
+				r.reader.BeginPage(time.Now(), 0, changefeed.WatchWait) // The caller's time is no part of the wait.
 			}
 			if err != nil {
 				yield(nil, err)
@@ -119,6 +122,13 @@ func (d *Dispatcher) newFeedReader(ctx context.Context, req *api.ChangesRequest)
 
 func (r *feedReader) page() (*api.ChangesReply, error) {
 	for {
+		select {
+		case answer := <-r.answers: // It has come while the caller was away.
+			if err := r.note(answer); err != nil {
+				return nil, err
+			}
+		default:
+		}
 		now := time.Now()
 		if page := r.reader.Page(now); page != nil {
 			if r.reader.KnowsLag() {
@@ -164,7 +174,7 @@ func (r *feedReader) note(a feedAnswer) error {
 	for now := time.Now(); ; {
 		switch r.open--; {
 		case a.err == nil:
-			r.reader.Answer(a.call, a.reply, now)
+			r.reader.Answer(a.call, a.reply, a.cameAt)
 		case errors.Is(a.err, errResharded):
 			r.reader.Withdraw(a.call)
 		case !r.reader.Fail(a.call, asError(a.err), now):
@@ -205,9 +215,9 @@ func (r *feedReader) makeCalls(now time.Time) error {
 					return
 				}
 			}
-			reply, err := r.askShard(c.Request)
+			reply, err := r.askShard(c)
 			select {
-			case r.answers <- feedAnswer{c, reply, err}:
+			case r.answers <- feedAnswer{c, reply, err, time.Now()}:
 			case <-r.life.Done():
 			}
 		})
@@ -215,14 +225,15 @@ func (r *feedReader) makeCalls(now time.Time) error {
 	return nil
 }
 
-func (r *feedReader) askShard(ask *api.ShardChangesRequest) (_ *api.ShardChangesReply, err error) {
+func (r *feedReader) askShard(c *changefeed.Call) (_ *api.ShardChangesReply, err error) {
 	defer contain.Panic(contain.As(&err))
+	ask := c.Request
 	began, timeout := time.Now(), max(r.config.Timeout, time.Duration(r.longerTimeout.Load()))
 	ctx, cancel := context.WithTimeout(r.life, timeout+time.Duration(ask.WaitMs)*time.Millisecond)
 	defer cancel()
 	k := r.newCall()
 	k.request.Changes = ask
-	reply, err := k.doAtSpan(ctx, changefeed.Span(ask.From), r.reader.Source)
+	reply, err := k.doAtSpanOn(ctx, changefeed.Span(ask.From), c.Shard, r.reader.Source)
 	if took := time.Since(began) - time.Duration(ask.WaitMs)*time.Millisecond; took > timeout/2 {
 		r.longerTimeout.Store(int64(min(4*took, maxFeedCallTimeout)))
 	}
@@ -232,6 +243,12 @@ func (r *feedReader) askShard(ask *api.ShardChangesRequest) (_ *api.ShardChanges
 // doAtSpan is do for the base shard that has some hashes. It returns errResharded once they are on several.
 func (k *call) doAtSpan(ctx context.Context, span *api.HashSpan,
 	source func(*topology.View) (*api.Table, error)) (*api.NativeReply, error) {
+	return k.doAtSpanOn(ctx, span, 0, source)
+}
+
+// doAtSpanOn also returns errResharded if the hashes are not on some shard, unless that is 0.
+func (k *call) doAtSpanOn(ctx context.Context, span *api.HashSpan, shard api.ShardID,
+	source func(*topology.View) (*api.Table, error)) (*api.NativeReply, error) {
 	divided := false
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		table, err := source(view)
@@ -239,7 +256,7 @@ func (k *call) doAtSpan(ctx context.Context, span *api.HashSpan,
 			return target{}, err
 		}
 		to, whole := schema.SpanShard(table, span)
-		if divided = !whole; divided {
+		if divided = !whole || shard != 0 && to != shard; divided {
 			return target{}, errResharded
 		}
 		return target{shard: to}, nil

@@ -100,7 +100,8 @@ func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 		l.txns.WhenQuiet(req, func() { ws.watchNow(req, ask) })
 	case from.TimeUs == 0:
 		more, trimmed := ask.Start != api.ChangesRequest_NOW, l.trimmed(changefeed.Span(from))
-		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: more, Trimmed: trimmed})
+		start := ws.startOf(ask, changefeed.Span(from))
+		ws.replyWithChanges(req, &api.ShardChangesReply{To: start, Starts: ws.startsOf(ask), More: more, Trimmed: trimmed})
 	case from.Snapshot != nil:
 		l.term.Schedule(cause.Export, req, func(finish func()) { ws.readChanges(req, finish) })
 	case ask.Backup && ask.UntilUs > s.TimeUs:
@@ -163,15 +164,35 @@ func (m *machine) floorFor(ask *api.ShardChangesRequest) int64 {
 	return floorUs
 }
 
-func (ws *watchers) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
+// startsOf returns the first positions of a reader's hashes, or nil if one serves for all. Changes are kept for longer
+// of a merge's quiet parent than of its busy one.
+func (ws *watchers) startsOf(ask *api.ShardChangesRequest) (starts []*api.FeedPosition) {
+	l := ws.leader
+	if ask.Start != api.ChangesRequest_OLDEST || !l.mayUse(version.FeedStarts) {
+		return nil
+	}
+	for _, f := range captured.FloorsOf(l.state.Captured, changefeed.Span(ask.From)) {
+		if start, n := ws.startOf(ask, f.Span), len(starts); n > 0 && starts[n-1].TimeUs == start.TimeUs {
+			starts[n-1].Last = start.Last
+		} else {
+			starts = append(starts, start)
+		}
+	}
+	if len(starts) == 1 {
+		return nil
+	}
+	return starts
+}
+
+func (ws *watchers) startOf(ask *api.ShardChangesRequest, span *api.HashSpan) *api.FeedPosition {
 	l := ws.leader
 	s := l.state.Captured
-	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: l.horizon(), Timeline: s.Timeline}
+	start := &api.FeedPosition{First: span.First, Last: span.Last, TimeUs: l.horizon(), Timeline: s.Timeline}
 	switch ask.Start {
 	case api.ChangesRequest_SNAPSHOT:
 		start.Snapshot = &api.SnapshotPosition{Version: s.Version}
 	case api.ChangesRequest_OLDEST:
-		oldestUs := max(captured.FloorOf(s, changefeed.Span(start)), s.SinceUs)
+		oldestUs := max(captured.FloorOf(s, span), s.SinceUs)
 		if !ask.Backup { // A feed does not begin with the changes that are about to go.
 			keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
 			oldestUs = max(oldestUs, l.term.AgreedTime().Add(-keep).UnixMicro())

@@ -34,6 +34,10 @@ func (s pages) page(req *api.ChangesRequest, linger time.Duration, between func(
 		return nil, err
 	}
 	r.BeginPage(s.Wall(), linger, 0)
+	return s.finishPage(r, between)
+}
+
+func (s pages) finishPage(r *changefeed.Reader, between func()) (*api.ChangesReply, error) {
 	for range 1000 {
 		if page := r.Page(s.Wall()); page != nil {
 			return page, nil

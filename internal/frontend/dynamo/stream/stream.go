@@ -33,6 +33,20 @@ func CutRequest(req *api.ChangesRequest, untilUs int64) *api.ChangesRequest {
 	return req
 }
 
+// Privileged is the Feed of a caller whose reads may be a backup's.
+type Privileged func(context.Context, *api.ChangesRequest) (*api.ChangesReply, error)
+
+// Changes is as in Feed.
+func (read Privileged) Changes(ctx context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
+	return read(ctx, req)
+}
+
+// Cut is as in Feed.
+func (read Privileged) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (string, error) {
+	reply, err := read(ctx, CutRequest(req, untilUs))
+	return reply.GetCursor(), err
+}
+
 // Shard is one of so many equal segments of a table's feed.
 type Shard struct {
 	Feed              Feed
@@ -95,7 +109,7 @@ func (s Shard) oldest(ctx context.Context) (timeUs int64, trimmed Sequence, _ er
 	return latest, sequenceOfRank(reply.Trimmed), err
 }
 
-// floors returns the earliest position that each shard takes.
+// floors returns the earliest positions that the shards take.
 func (s Shard) floors(ctx context.Context) (changefeed.Cursor, error) {
 	text, err := s.Feed.Cut(ctx, s.request(api.ChangesRequest_OLDEST), 1) // A cut at this time moves nothing.
 	if err != nil {
@@ -120,6 +134,14 @@ func (s Shard) Oldest(ctx context.Context) (Place, error) {
 		return Place{}, err
 	}
 	return s.placeAfter(ctx, now, floor)
+}
+
+// Align is called once a feed has been switched on, before anybody is told so. Each shard has begun it at its own time,
+// and a stream begins at the latest of those, as does a shard that is merged from them. A shard whose clock is slower
+// would give its next changes earlier times, so all are moved on to there.
+func Align(ctx context.Context, feed Feed, table *api.Table) error {
+	_, err := Shard{Feed: feed, Table: table}.Oldest(ctx)
+	return err
 }
 
 // Latest returns a place after every acknowledged write, and before every write that has yet to begin.
@@ -148,7 +170,7 @@ func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (place P
 }
 
 func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Place, error) {
-	cursor, err := s.floors(ctx)
+	floors, err := s.floors(ctx)
 	if err != nil {
 		return Place{}, err
 	}
@@ -172,9 +194,12 @@ func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Plac
 	if order := at.compare(trimmed); order < 0 || order == 0 && inclusive {
 		return Place{}, api.Errorf(api.Error_CURSOR_EXPIRED, "The sequence number %v has been trimmed", at)
 	}
-	for _, p := range now.Positions {
-		p.TimeUs = max(at.TimeUs-1, positionAt(cursor, p.First).TimeUs)
-	}
+	now = rewound(now, floors, func(floorUs int64) int64 {
+		if s.Past != 0 { // Only writes that changed nothing are gone since then, and shards let this reader pass those.
+			floorUs = min(floorUs, trimmed.TimeUs)
+		}
+		return max(at.TimeUs-1, floorUs)
+	})
 	// A read proves that the floors still hold, and leads to a place that outlasts the record itself.
 	if at.compare(trimmed) == 0 {
 		_, beyond, err := s.read(ctx, Place{now.String(), at}, 0, at.TimeUs)
@@ -186,6 +211,22 @@ func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Plac
 		return before, err
 	}
 	return beyond, err
+}
+
+// rewound takes a cursor of the present back, each hash to a time that depends on its own floor. The floors may be
+// divided otherwise, since a merged shard has several, and shards may have been split or merged since they were read.
+func rewound(now, floors changefeed.Cursor, timeAt func(floorUs int64) int64) changefeed.Cursor {
+	var positions []*api.FeedPosition
+	for _, p := range now.Positions {
+		for first, done := p.First, false; !done; {
+			floor := positionAt(floors, first)
+			last := min(p.Last, floor.Last)
+			positions = append(positions, &api.FeedPosition{First: first, Last: last, TimeUs: timeAt(floor.TimeUs), Timeline: p.Timeline})
+			first, done = last+1, last == p.Last
+		}
+	}
+	now.Positions = positions
+	return now
 }
 
 // expect refuses a sequence number unless it is that of the next record, and returns the place after that.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
@@ -24,19 +23,11 @@ type streamReader struct {
 	err   error
 }
 
-// cuttingFeed is the stream.Feed of a client that has the admin right.
-type cuttingFeed struct{ *client.Client }
-
-func (f cuttingFeed) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (string, error) {
-	reply, err := f.Changes(ctx, stream.CutRequest(req, untilUs))
-	return reply.GetCursor(), err
-}
-
 // openStream must be called before the first write.
 func (w *Workload) openStream(ctx context.Context) (*streamReader, error) {
 	r := &streamReader{Feed: history.Feed{Table: w.Accounts, Reader: "a stream", Stream: true}, now: w.now}
 	return r, Await(ctx, func(ctx context.Context) (err error) {
-		r.shard = stream.Shard{Feed: cuttingFeed{w.Admin()}, Table: w.listed(ctx, w.Accounts), Segments: 1}
+		r.shard = stream.Shard{Feed: stream.Privileged(w.Admin().Changes), Table: w.listed(ctx, w.Accounts), Segments: 1}
 		if r.shard.Table == nil {
 			return errors.New("the catalog could not be read")
 		}

@@ -79,7 +79,7 @@ func Trimmed(s *wire.Captured) *api.ChangeRank {
 
 // TrimmedOf is Trimmed for some hashes.
 func TrimmedOf(s *wire.Captured, span *api.HashSpan) (trimmed *api.ChangeRank) {
-	for _, f := range floorsOf(s, span) {
+	for _, f := range FloorsOf(s, span) {
 		trimmed = changefeed.Higher(trimmed, f.Trimmed)
 	}
 	return trimmed
@@ -110,11 +110,11 @@ func Narrow(s *wire.Captured, to *api.HashSpan) {
 	for _, t := range s.Ended {
 		t.Span = Overlap(t.Span, to)
 	}
-	s.LowerFloors = floorsOf(s, to)
+	s.LowerFloors = FloorsOf(s, to)
 }
 
-// floorsOf returns floors that cover just some hashes, in their order.
-func floorsOf(s *wire.Captured, to *api.HashSpan) (floors []*wire.Floor) {
+// FloorsOf returns floors that cover just some hashes, in their order.
+func FloorsOf(s *wire.Captured, to *api.HashSpan) (floors []*wire.Floor) {
 	next := to.First
 	add := func(last uint64, timeUs int64, trimmed *api.ChangeRank) {
 		floors = append(floors, &wire.Floor{Span: &api.HashSpan{First: next, Last: last}, TimeUs: timeUs, Trimmed: trimmed})
@@ -141,7 +141,7 @@ func floorsOf(s *wire.Captured, to *api.HashSpan) (floors []*wire.Floor) {
 func Divided(s *wire.Captured, own *api.HashSpan, segments uint32) (floors []*wire.Floor) {
 	for i := range segments {
 		if part := Overlap(own, schema.Segment(i, segments)); part != nil {
-			floors = append(floors, floorsOf(s, part)...)
+			floors = append(floors, FloorsOf(s, part)...)
 		}
 	}
 	if len(floors) > 1 && len(floors) <= maxLowerFloors {

@@ -92,13 +92,13 @@ func (s *scenario) readFeed(req *api.ChangesRequest, watches bool) (all [][]*api
 }
 
 func TestAFeedBeginsAtTheOldestChangesOfEachParentOfAMerge(t *testing.T) {
-	for _, watches := range []bool{false, true} {
-		s := begin(t)
+	forSeeds(t, 6, func(s *scenario, rng *rand.Rand) {
+		limit, watches := 1+rng.Uint32N(8), rng.IntN(2) == 0
 		s.retain(&api.ChangeRetention{KeepS: 3600})
 		s.churn("ann", 5)
 		s.trimOnlyAt("bob")
 		count := func() (changes int) {
-			for _, page := range s.readFeed(&api.ChangesRequest{Table: s.table.Name, Limit: 2}, watches) {
+			for _, page := range s.readFeed(&api.ChangesRequest{Table: s.table.Name, Limit: limit}, watches) {
 				changes += len(page)
 			}
 			return changes
@@ -107,7 +107,7 @@ func TestAFeedBeginsAtTheOldestChangesOfEachParentOfAMerge(t *testing.T) {
 		s.mergeAll().completes()
 		after := count()
 		s.expect(after == before, "the feed had %d changes before the merge, and has %d", before, after)
-	}
+	})
 }
 
 func TestACursorFromBeforeAMergeGetsEachLaterTransactionInOnePage(t *testing.T) {

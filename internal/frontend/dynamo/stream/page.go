@@ -28,7 +28,11 @@ func (s Shard) Read(ctx context.Context, from Place, limit int) ([]Record, Place
 
 // read takes a time that every shard has reached, or 0. With a time, it reads all the changes up to that, and no others.
 func (s Shard) read(ctx context.Context, from Place, limit int, throughUs int64) ([]Record, Place, error) {
-	pg := page{table: s.Table, after: from.After, limit: limit}
+	began, err := changefeed.ParseCursor(from.Cursor)
+	if err != nil {
+		return nil, from, err
+	}
+	pg := page{table: s.Table, after: from.After, limit: limit, began: began}
 	ask := s.requestAt(from.Cursor)
 	ask.Limit, ask.UntilUs = uint32(max(limit, minRows)), throughUs
 	for round, cutUs := 1, throughUs; ; round++ {
@@ -60,8 +64,8 @@ type page struct {
 	table *api.Table
 	after Sequence
 	limit int
-	// cursor is how far the feed has been read.
-	cursor changefeed.Cursor
+	// The feed has been read from began up to cursor.
+	began, cursor changefeed.Cursor
 	// kept has the earliest of the records that were found, in order, as far as they fit. found has a note of them all.
 	kept  []Record
 	found []note
@@ -138,7 +142,8 @@ func (pg *page) finish() ([]Record, Place) {
 			p.TimeUs = min(p.TimeUs, n.TimeUs-1)
 		}
 	}
-	return records, Place{pg.cursor.String(), after}
+	// Positions may have been joined on the way, and some of their hashes may have nothing earlier than where they began.
+	return records, Place{raised(pg.cursor, pg.began).String(), after}
 }
 
 func positionAt(c changefeed.Cursor, hash uint64) *api.FeedPosition {

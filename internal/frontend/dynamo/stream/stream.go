@@ -194,12 +194,15 @@ func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Plac
 	if order := at.compare(trimmed); order < 0 || order == 0 && inclusive {
 		return Place{}, api.Errorf(api.Error_CURSOR_EXPIRED, "The sequence number %v has been trimmed", at)
 	}
-	now = rewound(now, floors, func(floorUs int64) int64 {
-		if s.Past != 0 { // Only writes that changed nothing are gone since then, and shards let this reader pass those.
-			floorUs = min(floorUs, trimmed.TimeUs)
+	for _, p := range now.Positions {
+		p.TimeUs = at.TimeUs - 1
+	}
+	if s.Past != 0 { // Only writes that changed nothing are gone since then, and shards let this reader pass those.
+		for _, p := range floors.Positions {
+			p.TimeUs = min(p.TimeUs, trimmed.TimeUs)
 		}
-		return max(at.TimeUs-1, floorUs)
-	})
+	}
+	now = raised(now, floors)
 	// A read proves that the floors still hold, and leads to a place that outlasts the record itself.
 	if at.compare(trimmed) == 0 {
 		_, beyond, err := s.read(ctx, Place{now.String(), at}, 0, at.TimeUs)
@@ -213,20 +216,19 @@ func (s Shard) tryResume(ctx context.Context, at Sequence, inclusive bool) (Plac
 	return beyond, err
 }
 
-// rewound takes a cursor of the present back, each hash to a time that depends on its own floor. The floors may be
-// divided otherwise, since a merged shard has several, and shards may have been split or merged since they were read.
-func rewound(now, floors changefeed.Cursor, timeAt func(floorUs int64) int64) changefeed.Cursor {
+// raised returns a cursor in which no hash is earlier than in another. That one may be divided otherwise, since a merged
+// shard has a floor for each parent, and shards may have been split or merged between the two.
+func raised(c, floors changefeed.Cursor) changefeed.Cursor {
 	var positions []*api.FeedPosition
-	for _, p := range now.Positions {
+	for _, p := range c.Positions {
 		for first, done := p.First, false; !done; {
-			floor := positionAt(floors, first)
-			last := min(p.Last, floor.Last)
-			positions = append(positions, &api.FeedPosition{First: first, Last: last, TimeUs: timeAt(floor.TimeUs), Timeline: p.Timeline})
-			first, done = last+1, last == p.Last
+			floor, piece := positionAt(floors, first), p.CloneVT()
+			piece.First, piece.Last, piece.TimeUs = first, min(p.Last, floor.Last), max(p.TimeUs, floor.TimeUs)
+			positions, first, done = append(positions, piece), piece.Last+1, piece.Last == p.Last
 		}
 	}
-	now.Positions = positions
-	return now
+	c.Positions = positions
+	return c
 }
 
 // expect refuses a sequence number unless it is that of the next record, and returns the place after that.

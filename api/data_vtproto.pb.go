@@ -374,6 +374,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Invocation = m.Invocation
 	r.TriedOnlyHere = m.TriedOnlyHere
+	r.TokenCall = m.TokenCall
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -1562,6 +1563,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 		return false
 	}
 	if this.TriedOnlyHere != that.TriedOnlyHere {
+		return false
+	}
+	if this.TokenCall != that.TokenCall {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3458,6 +3462,12 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenCall != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenCall))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.TriedOnlyHere {
 		i--
@@ -5867,6 +5877,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 	}
 	if m.TriedOnlyHere {
 		n += 2
+	}
+	if m.TokenCall != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8942,6 +8955,16 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TriedOnlyHere = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenCall", wireType)
+			}
+			m.TokenCall = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenCall = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -436,7 +436,9 @@ type Commit struct {
 	// Set only while the table's changes are captured.
 	Capture *Capture `protobuf:"bytes,50,opt,name=capture,proto3" json:"capture,omitempty"`
 	// The result is to share a row with others.
-	PackResult    bool `protobuf:"varint,160,opt,name=pack_result,json=packResult,proto3" json:"pack_result,omitempty"`
+	PackResult bool `protobuf:"varint,160,opt,name=pack_result,json=packResult,proto3" json:"pack_result,omitempty"`
+	// To keep with the result.
+	TokenUse      *TokenUse `protobuf:"bytes,170,opt,name=token_use,json=tokenUse,proto3" json:"token_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *Commit) GetPackResult() bool {
 		return x.PackResult
 	}
 	return false
+}
+
+func (x *Commit) GetTokenUse() *TokenUse {
+	if x != nil {
+		return x.TokenUse
+	}
+	return nil
 }
 
 // Tombstone hides the rows of a record that has been deleted.
@@ -956,6 +965,7 @@ type IdempotencyRecord struct {
 	ReturnedOld api.LSN `protobuf:"varint,6,opt,name=returned_old,json=returnedOld,proto3" json:"returned_old,omitempty"`
 	// The shard that decided the write, if that has since been split or merged. The token names it.
 	Shard         api.ShardID `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
+	TokenUse      *TokenUse   `protobuf:"bytes,9,opt,name=token_use,json=tokenUse,proto3" json:"token_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1047,13 @@ func (x *IdempotencyRecord) GetShard() api.ShardID {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *IdempotencyRecord) GetTokenUse() *TokenUse {
+	if x != nil {
+		return x.TokenUse
+	}
+	return nil
 }
 
 // ChangeBatch is consecutive changes of the change log, as their mutations.
@@ -3032,7 +3049,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xd5\b\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\x8e\t\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -3066,7 +3083,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x122\n" +
 	"\acapture\x182 \x01(\v2\x18.ledgerline.wire.CaptureR\acapture\x12 \n" +
 	"\vpack_result\x18\xa0\x01 \x01(\bR\n" +
-	"packResult\"?\n" +
+	"packResult\x127\n" +
+	"\ttoken_use\x18\xaa\x01 \x01(\v2\x19.ledgerline.wire.TokenUseR\btokenUse\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -3094,7 +3112,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x15\n" +
-	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\x98\x02\n" +
+	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\xd0\x02\n" +
 	"\x11IdempotencyRecord\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
@@ -3102,7 +3120,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12'\n" +
 	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\x12*\n" +
 	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
-	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +
+	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x126\n" +
+	"\ttoken_use\x18\t \x01(\v2\x19.ledgerline.wire.TokenUseR\btokenUse\"F\n" +
 	"\vChangeBatch\x127\n" +
 	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xc9\x02\n" +
 	"\x04Scan\x12!\n" +
@@ -3328,19 +3347,20 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Attempt)(nil),           // 32: ledgerline.wire.Attempt
 	(*Mutation)(nil),          // 33: ledgerline.wire.Mutation
 	(*api.Error)(nil),         // 34: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 35: ledgerline.v1.Unindexable
-	(*api.Mistyped)(nil),      // 36: ledgerline.v1.Mistyped
-	(*ShardEra)(nil),          // 37: ledgerline.wire.ShardEra
-	(*Ancestor)(nil),          // 38: ledgerline.wire.Ancestor
-	(*api.TimeSpan)(nil),      // 39: ledgerline.v1.TimeSpan
-	(*MoveLog)(nil),           // 40: ledgerline.wire.MoveLog
-	(*Position)(nil),          // 41: ledgerline.wire.Position
-	(*api.TrailEntry)(nil),    // 42: ledgerline.v1.TrailEntry
-	(*api.ChangeRank)(nil),    // 43: ledgerline.v1.ChangeRank
-	(*api.HashSpan)(nil),      // 44: ledgerline.v1.HashSpan
-	(*TxnResolution)(nil),     // 45: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),       // 46: ledgerline.wire.TxnDecision
-	(*TxnID)(nil),             // 47: ledgerline.wire.TxnID
+	(*TokenUse)(nil),          // 35: ledgerline.wire.TokenUse
+	(*api.Unindexable)(nil),   // 36: ledgerline.v1.Unindexable
+	(*api.Mistyped)(nil),      // 37: ledgerline.v1.Mistyped
+	(*ShardEra)(nil),          // 38: ledgerline.wire.ShardEra
+	(*Ancestor)(nil),          // 39: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 40: ledgerline.v1.TimeSpan
+	(*MoveLog)(nil),           // 41: ledgerline.wire.MoveLog
+	(*Position)(nil),          // 42: ledgerline.wire.Position
+	(*api.TrailEntry)(nil),    // 43: ledgerline.v1.TrailEntry
+	(*api.ChangeRank)(nil),    // 44: ledgerline.v1.ChangeRank
+	(*api.HashSpan)(nil),      // 45: ledgerline.v1.HashSpan
+	(*TxnResolution)(nil),     // 46: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),       // 47: ledgerline.wire.TxnDecision
+	(*TxnID)(nil),             // 48: ledgerline.wire.TxnID
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -3361,60 +3381,62 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	6,  // 15: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
 	5,  // 16: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
 	21, // 17: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
-	8,  // 18: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	34, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	33, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	35, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	36, // 22: ledgerline.wire.Scan.mistyped:type_name -> ledgerline.v1.Mistyped
-	37, // 23: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
-	38, // 24: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
-	39, // 25: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	32, // 26: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	11, // 27: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	13, // 28: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	39, // 29: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	31, // 30: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
-	15, // 31: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
-	16, // 32: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
-	23, // 33: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
-	2,  // 34: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
-	40, // 35: ledgerline.wire.BaseState.moves:type_name -> ledgerline.wire.MoveLog
-	41, // 36: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
-	17, // 37: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	39, // 38: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	39, // 39: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	30, // 40: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	38, // 41: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
-	23, // 42: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
-	16, // 43: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
-	16, // 44: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
-	20, // 45: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
-	20, // 46: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	42, // 47: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
-	22, // 48: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	25, // 49: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	24, // 50: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
-	43, // 51: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
-	44, // 52: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
-	43, // 53: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
-	44, // 54: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
-	24, // 55: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
-	43, // 56: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
-	20, // 57: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	29, // 58: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	45, // 59: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	29, // 60: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	46, // 61: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	47, // 62: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	47, // 63: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 64: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 65: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	42, // 66: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	35, // 18: ledgerline.wire.Commit.token_use:type_name -> ledgerline.wire.TokenUse
+	8,  // 19: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	34, // 20: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	35, // 21: ledgerline.wire.IdempotencyRecord.token_use:type_name -> ledgerline.wire.TokenUse
+	33, // 22: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	36, // 23: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	37, // 24: ledgerline.wire.Scan.mistyped:type_name -> ledgerline.v1.Mistyped
+	38, // 25: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
+	39, // 26: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	40, // 27: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	32, // 28: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	11, // 29: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	13, // 30: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	40, // 31: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	31, // 32: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
+	15, // 33: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	16, // 34: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	23, // 35: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	2,  // 36: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
+	41, // 37: ledgerline.wire.BaseState.moves:type_name -> ledgerline.wire.MoveLog
+	42, // 38: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	17, // 39: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	40, // 40: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	40, // 41: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	30, // 42: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	39, // 43: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	23, // 44: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	16, // 45: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	16, // 46: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	20, // 47: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	20, // 48: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	43, // 49: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
+	22, // 50: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	25, // 51: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	24, // 52: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
+	44, // 53: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
+	45, // 54: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
+	44, // 55: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
+	45, // 56: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 57: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	44, // 58: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 59: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 60: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	46, // 61: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 62: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	47, // 63: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	48, // 64: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	48, // 65: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 66: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 67: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	43, // 68: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

@@ -143,6 +143,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.ReturnedOld = m.ReturnedOld
 	r.Capture = m.Capture.CloneVT()
 	r.PackResult = m.PackResult
+	r.TokenUse = m.TokenUse.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -329,6 +330,7 @@ func (m *IdempotencyRecord) CloneVT() *IdempotencyRecord {
 	r.ReturnedRecord = m.ReturnedRecord
 	r.ReturnedOld = m.ReturnedOld
 	r.Shard = m.Shard
+	r.TokenUse = m.TokenUse.CloneVT()
 	if rhs := m.Refusal; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Refusal = vtpb.CloneVT()
@@ -1372,6 +1374,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if this.PackResult != that.PackResult {
 		return false
 	}
+	if !this.TokenUse.EqualVT(that.TokenUse) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1534,6 +1539,9 @@ func (this *IdempotencyRecord) EqualVT(that *IdempotencyRecord) bool {
 		return false
 	}
 	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if !this.TokenUse.EqualVT(that.TokenUse) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3054,6 +3062,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenUse != nil {
+		size, err := m.TokenUse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.PackResult {
 		i--
 		if m.PackResult {
@@ -3584,6 +3604,16 @@ func (m *IdempotencyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenUse != nil {
+		size, err := m.TokenUse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
@@ -5934,6 +5964,10 @@ func (m *Commit) SizeVT() (n int) {
 	if m.PackResult {
 		n += 3
 	}
+	if m.TokenUse != nil {
+		l = m.TokenUse.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6063,6 +6097,10 @@ func (m *IdempotencyRecord) SizeVT() (n int) {
 	}
 	l = len(m.Digest)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokenUse != nil {
+		l = m.TokenUse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -8503,6 +8541,42 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PackResult = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenUse == nil {
+				m.TokenUse = &TokenUse{}
+			}
+			if err := m.TokenUse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9269,6 +9343,42 @@ func (m *IdempotencyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Digest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenUse == nil {
+				m.TokenUse = &TokenUse{}
+			}
+			if err := m.TokenUse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -125,7 +125,7 @@ func (x TxnVote_Retreat) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnVote_Retreat.Descriptor instead.
 func (TxnVote_Retreat) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // TxnID names one attempt at a transaction.
@@ -206,10 +206,11 @@ type TxnStep struct {
 	// As in v1.TransactRequest.
 	TriedOnlyHere bool `protobuf:"varint,13,opt,name=tried_only_here,json=triedOnlyHere,proto3" json:"tried_only_here,omitempty"`
 	// As in v1.TransactRequest.
-	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
-	Invocation    uint64 `protobuf:"fixed64,24,opt,name=invocation,proto3" json:"invocation,omitempty"`
-	Fingerprint   uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	MaxReplyBytes uint32    `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
+	Invocation    uint64    `protobuf:"fixed64,24,opt,name=invocation,proto3" json:"invocation,omitempty"`
+	TokenUse      *TokenUse `protobuf:"bytes,25,opt,name=token_use,json=tokenUse,proto3" json:"token_use,omitempty"`
+	Fingerprint   uint64    `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest        []byte    `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
 	// All parts of the transaction are checks, so no branch will be logged.
 	OnlyChecks bool `protobuf:"varint,21,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`
 	// Those of the transaction's other form, if it has one (schema.OtherForm).
@@ -331,6 +332,13 @@ func (x *TxnStep) GetInvocation() uint64 {
 	return 0
 }
 
+func (x *TxnStep) GetTokenUse() *TokenUse {
+	if x != nil {
+		return x.TokenUse
+	}
+	return nil
+}
+
 func (x *TxnStep) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
@@ -408,6 +416,61 @@ func (x *TxnStep) GetReleased() []*Mutation {
 	return nil
 }
 
+// TokenUse says which call has used a ClientRequestToken of DynamoDB, and when. From format 7 on.
+type TokenUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in v1.TransactRequest.
+	Call uint64 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	// When the attempt began at its home, so it is the same in all its results.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenUse) Reset() {
+	*x = TokenUse{}
+	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenUse) ProtoMessage() {}
+
+func (x *TokenUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenUse.ProtoReflect.Descriptor instead.
+func (*TokenUse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TokenUse) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *TokenUse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // TxnPart is one write, check or get of a transaction.
 type TxnPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -427,7 +490,7 @@ type TxnPart struct {
 
 func (x *TxnPart) Reset() {
 	*x = TxnPart{}
-	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	mi := &file_internal_wire_txn_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +502,7 @@ func (x *TxnPart) String() string {
 func (*TxnPart) ProtoMessage() {}
 
 func (x *TxnPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	mi := &file_internal_wire_txn_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +515,7 @@ func (x *TxnPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnPart.ProtoReflect.Descriptor instead.
 func (*TxnPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TxnPart) GetItem() uint32 {
@@ -514,7 +577,7 @@ type TxnVote struct {
 
 func (x *TxnVote) Reset() {
 	*x = TxnVote{}
-	mi := &file_internal_wire_txn_proto_msgTypes[3]
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +589,7 @@ func (x *TxnVote) String() string {
 func (*TxnVote) ProtoMessage() {}
 
 func (x *TxnVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[3]
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +602,7 @@ func (x *TxnVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnVote.ProtoReflect.Descriptor instead.
 func (*TxnVote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TxnVote) GetBranch() uint64 {
@@ -620,7 +683,7 @@ type TxnSize struct {
 
 func (x *TxnSize) Reset() {
 	*x = TxnSize{}
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +695,7 @@ func (x *TxnSize) String() string {
 func (*TxnSize) ProtoMessage() {}
 
 func (x *TxnSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +708,7 @@ func (x *TxnSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnSize.ProtoReflect.Descriptor instead.
 func (*TxnSize) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TxnSize) GetBytes() uint32 {
@@ -681,7 +744,7 @@ type TxnOutcome struct {
 
 func (x *TxnOutcome) Reset() {
 	*x = TxnOutcome{}
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +756,7 @@ func (x *TxnOutcome) String() string {
 func (*TxnOutcome) ProtoMessage() {}
 
 func (x *TxnOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +769,7 @@ func (x *TxnOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnOutcome.ProtoReflect.Descriptor instead.
 func (*TxnOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TxnOutcome) GetItem() uint32 {
@@ -745,7 +808,7 @@ type TxnResolution struct {
 
 func (x *TxnResolution) Reset() {
 	*x = TxnResolution{}
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +820,7 @@ func (x *TxnResolution) String() string {
 func (*TxnResolution) ProtoMessage() {}
 
 func (x *TxnResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +833,7 @@ func (x *TxnResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResolution.ProtoReflect.Descriptor instead.
 func (*TxnResolution) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TxnResolution) GetId() *TxnID {
@@ -815,7 +878,7 @@ type TxnDecision struct {
 
 func (x *TxnDecision) Reset() {
 	*x = TxnDecision{}
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +890,7 @@ func (x *TxnDecision) String() string {
 func (*TxnDecision) ProtoMessage() {}
 
 func (x *TxnDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +903,7 @@ func (x *TxnDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnDecision.ProtoReflect.Descriptor instead.
 func (*TxnDecision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TxnDecision) GetId() *TxnID {
@@ -879,7 +942,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xcb\x06\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x83\a\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -893,7 +956,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\x18 \x01(\x06R\n" +
-	"invocation\x12 \n" +
+	"invocation\x126\n" +
+	"\ttoken_use\x18\x19 \x01(\v2\x19.ledgerline.wire.TokenUseR\btokenUse\x12 \n" +
 	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vonly_checks\x18\x15 \x01(\bR\n" +
@@ -911,7 +975,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05BEGUN\x10\x00\x12\r\n" +
 	"\tEVALUATED\x10\x01\x12\r\n" +
 	"\tANNOUNCED\x10\x02\x12\f\n" +
-	"\bPREPARED\x10\x03\"\xa2\x01\n" +
+	"\bPREPARED\x10\x03\"7\n" +
+	"\bTokenUse\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xa2\x01\n" +
 	"\aTxnPart\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
@@ -966,46 +1033,48 @@ func file_internal_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_txn_proto_goTypes = []any{
 	(TxnStep_Stage)(0),       // 0: ledgerline.wire.TxnStep.Stage
 	(TxnVote_Retreat)(0),     // 1: ledgerline.wire.TxnVote.Retreat
 	(*TxnID)(nil),            // 2: ledgerline.wire.TxnID
 	(*TxnStep)(nil),          // 3: ledgerline.wire.TxnStep
-	(*TxnPart)(nil),          // 4: ledgerline.wire.TxnPart
-	(*TxnVote)(nil),          // 5: ledgerline.wire.TxnVote
-	(*TxnSize)(nil),          // 6: ledgerline.wire.TxnSize
-	(*TxnOutcome)(nil),       // 7: ledgerline.wire.TxnOutcome
-	(*TxnResolution)(nil),    // 8: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),      // 9: ledgerline.wire.TxnDecision
-	(*api.TrailEntry)(nil),   // 10: ledgerline.v1.TrailEntry
-	(*Mutation)(nil),         // 11: ledgerline.wire.Mutation
-	(*api.WriteRequest)(nil), // 12: ledgerline.v1.WriteRequest
-	(*api.WriteReply)(nil),   // 13: ledgerline.v1.WriteReply
-	(*api.Error)(nil),        // 14: ledgerline.v1.Error
+	(*TokenUse)(nil),         // 4: ledgerline.wire.TokenUse
+	(*TxnPart)(nil),          // 5: ledgerline.wire.TxnPart
+	(*TxnVote)(nil),          // 6: ledgerline.wire.TxnVote
+	(*TxnSize)(nil),          // 7: ledgerline.wire.TxnSize
+	(*TxnOutcome)(nil),       // 8: ledgerline.wire.TxnOutcome
+	(*TxnResolution)(nil),    // 9: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),      // 10: ledgerline.wire.TxnDecision
+	(*api.TrailEntry)(nil),   // 11: ledgerline.v1.TrailEntry
+	(*Mutation)(nil),         // 12: ledgerline.wire.Mutation
+	(*api.WriteRequest)(nil), // 13: ledgerline.v1.WriteRequest
+	(*api.WriteReply)(nil),   // 14: ledgerline.v1.WriteReply
+	(*api.Error)(nil),        // 15: ledgerline.v1.Error
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.TxnStep.id:type_name -> ledgerline.wire.TxnID
 	0,  // 1: ledgerline.wire.TxnStep.goal:type_name -> ledgerline.wire.TxnStep.Stage
-	4,  // 2: ledgerline.wire.TxnStep.parts:type_name -> ledgerline.wire.TxnPart
-	6,  // 3: ledgerline.wire.TxnStep.others:type_name -> ledgerline.wire.TxnSize
-	10, // 4: ledgerline.wire.TxnStep.trail:type_name -> ledgerline.v1.TrailEntry
-	11, // 5: ledgerline.wire.TxnStep.released:type_name -> ledgerline.wire.Mutation
-	12, // 6: ledgerline.wire.TxnPart.write:type_name -> ledgerline.v1.WriteRequest
-	1,  // 7: ledgerline.wire.TxnVote.retreat:type_name -> ledgerline.wire.TxnVote.Retreat
-	7,  // 8: ledgerline.wire.TxnVote.outcomes:type_name -> ledgerline.wire.TxnOutcome
-	11, // 9: ledgerline.wire.TxnVote.gained:type_name -> ledgerline.wire.Mutation
-	11, // 10: ledgerline.wire.TxnVote.released:type_name -> ledgerline.wire.Mutation
-	6,  // 11: ledgerline.wire.TxnVote.size:type_name -> ledgerline.wire.TxnSize
-	13, // 12: ledgerline.wire.TxnOutcome.result:type_name -> ledgerline.v1.WriteReply
-	14, // 13: ledgerline.wire.TxnOutcome.refusal:type_name -> ledgerline.v1.Error
-	2,  // 14: ledgerline.wire.TxnResolution.id:type_name -> ledgerline.wire.TxnID
-	2,  // 15: ledgerline.wire.TxnDecision.id:type_name -> ledgerline.wire.TxnID
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: ledgerline.wire.TxnStep.parts:type_name -> ledgerline.wire.TxnPart
+	4,  // 3: ledgerline.wire.TxnStep.token_use:type_name -> ledgerline.wire.TokenUse
+	7,  // 4: ledgerline.wire.TxnStep.others:type_name -> ledgerline.wire.TxnSize
+	11, // 5: ledgerline.wire.TxnStep.trail:type_name -> ledgerline.v1.TrailEntry
+	12, // 6: ledgerline.wire.TxnStep.released:type_name -> ledgerline.wire.Mutation
+	13, // 7: ledgerline.wire.TxnPart.write:type_name -> ledgerline.v1.WriteRequest
+	1,  // 8: ledgerline.wire.TxnVote.retreat:type_name -> ledgerline.wire.TxnVote.Retreat
+	8,  // 9: ledgerline.wire.TxnVote.outcomes:type_name -> ledgerline.wire.TxnOutcome
+	12, // 10: ledgerline.wire.TxnVote.gained:type_name -> ledgerline.wire.Mutation
+	12, // 11: ledgerline.wire.TxnVote.released:type_name -> ledgerline.wire.Mutation
+	7,  // 12: ledgerline.wire.TxnVote.size:type_name -> ledgerline.wire.TxnSize
+	14, // 13: ledgerline.wire.TxnOutcome.result:type_name -> ledgerline.v1.WriteReply
+	15, // 14: ledgerline.wire.TxnOutcome.refusal:type_name -> ledgerline.v1.Error
+	2,  // 15: ledgerline.wire.TxnResolution.id:type_name -> ledgerline.wire.TxnID
+	2,  // 16: ledgerline.wire.TxnDecision.id:type_name -> ledgerline.wire.TxnID
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_txn_proto_init() }
@@ -1020,7 +1089,7 @@ func file_internal_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_txn_proto_rawDesc), len(file_internal_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -177,6 +177,8 @@ type call struct {
 	writes  bool
 	// requestID is for the call's writes, if it has any.
 	requestID []byte
+	// tokenCall is as in api.TransactRequest.
+	tokenCall uint64
 	// repeats says that an earlier try may have been made. excused says that a check has been waived for that (retries.go).
 	repeats, excused bool
 	// subject is the table that the call changes, as it was read. changed says that one of its changes has been made.

@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"crypto/sha256"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -53,7 +54,7 @@ func stampAs(invocation [16]byte, r *http.Request, now time.Time, retention time
 
 // stampByToken has a ClientRequestToken stand for the call, so that the application's own retries are known too.
 func (c *call) stampByToken(token string) (err error) {
-	c.repeats = !c.excused
+	c.repeats, c.tokenCall = !c.excused, callOf(c.request)
 	digest, now := sha256.Sum256([]byte(token)), c.backend.ClusterTime()
 	c.requestID = schema.StampRequestID(now, [16]byte(digest[:])).Bytes()
 	if _, unsigned := sigv4.SignedAt(c.request); unsigned == nil {
@@ -62,14 +63,25 @@ func (c *call) stampByToken(token string) (err error) {
 	return err
 }
 
+// callOf returns what the tries of one call have in common, and no other call has. It returns 0 for a retry that
+// does not say whose it is, and so may be that of any call.
+func callOf(r *http.Request) uint64 {
+	if invocation, err := uuid.Parse(r.Header.Get(invocationHeader)); err == nil {
+		return schema.Hash(invocation[:]) | 1
+	} else if IsRetry(r) {
+		return 0
+	}
+	return rand.Uint64() | 1
+}
+
 // firstInvocation returns what the copies of an SDK's first try have in common, and no later call with the same token has.
 // It returns 0 for any other request.
 func (c *call) firstInvocation() uint64 {
-	invocation, err := uuid.Parse(c.request.Header.Get(invocationHeader))
+	_, err := uuid.Parse(c.request.Header.Get(invocationHeader))
 	if err != nil || IsRetry(c.request) || version.Lacks(c.backend.Format(), version.Invocations) {
 		return 0
 	}
-	return schema.Hash(invocation[:]) | 1
+	return callOf(c.request)
 }
 
 // identify gives a write its call's id.

@@ -223,7 +223,7 @@ func (x *transaction) commit(parts []*api.WriteRequest, r metered, metrics colle
 	req := &api.TransactRequest{Writes: parts}
 	if x.requestID != nil {
 		req.RequestId, req.Stamped, req.Retry = x.requestID, true, IsRetry(x.request)
-		req.Invocation = x.firstInvocation()
+		req.Invocation, req.TokenCall = x.firstInvocation(), x.tokenCall
 	}
 	reply, err := x.backend.Transact(x.ctx, req)
 	if refusal := asError(err); refusal != nil && req.Invocation != 0 && slices.ContainsFunc(refusal.WithOthers(), (*api.Error).GetCut) {

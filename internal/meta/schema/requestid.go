@@ -44,11 +44,14 @@ func StampSpread(retention time.Duration) time.Duration {
 // DynamoDB lets a token be used again for ten minutes, and the first try's stamp may have been MaxStampError behind.
 func StampRetention(retention time.Duration) time.Duration { return retention * 5 / 4 }
 
+// TokenLife is how long a ClientRequestToken of DynamoDB stands for the call that has used it.
+func TokenLife(retention time.Duration) time.Duration {
+	return min(cmp.Or(retention, DefaultRequestRetention), DefaultRequestRetention)
+}
+
 // MaxStampError is how far a new stamp may be from the present. Twice that and the spread must be less than the
 // retention, or the stamps of one caller, once they had expired, would have those of another refused.
-func MaxStampError(retention time.Duration) time.Duration {
-	return min(cmp.Or(retention, DefaultRequestRetention), DefaultRequestRetention) / 5
-}
+func MaxStampError(retention time.Duration) time.Duration { return TokenLife(retention) / 5 }
 
 // StampRequestID makes an id for one try of a write whose tries have nothing in common but a random UUID, as those of
 // AWS's SDKs do. Only the time in it differs between them. The try must be marked as Stamped.

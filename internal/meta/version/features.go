@@ -145,6 +145,8 @@ const (
 	CheckedStandbys Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
+	// ReusedTokens lets another call use a ClientRequestToken of DynamoDB after ten minutes.
+	ReusedTokens Feature = Format7
 	// RowsAcrossEras keeps the catalog's notes of progress, retired names and a standby's tokens when an era begins.
 	RowsAcrossEras Feature = Format7
 )

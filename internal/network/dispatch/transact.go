@@ -56,6 +56,9 @@ func (d *Dispatcher) transact(
 		if places == nil && version.Has(view.Format, version.Invocations) {
 			sent.MaxReplyBytes, sent.Invocation = req.MaxReplyBytes, req.Invocation
 		}
+		if places == nil && version.Has(view.Format, version.ReusedTokens) {
+			sent.TokenCall = req.TokenCall
+		}
 		if places = found; home < 0 {
 			var busy bool
 			home, busy = d.busy.home(places)

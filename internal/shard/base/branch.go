@@ -131,7 +131,10 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	if !mayFollow || ahead.hiddenFrom != 0 {
 		return nil, 0, false
 	}
-	if result := b.earlierResult(w); result != nil {
+	switch result, doubt := b.earlierResult(w); {
+	case doubt != nil:
+		return &wire.TxnOutcome{Refusal: doubt}, 0, true
+	case result != nil:
 		outcome := b.repeatPart(w, result)
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
@@ -141,7 +144,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	}
 	c := w.slot.parts.Reset()
 	c.Key, c.Request, c.Fingerprint, c.Digest = w.key, w.request, b.step.Fingerprint, b.step.Digest
-	if part.OfReader {
+	if c.TokenUse = b.step.TokenUse; part.OfReader {
 		c.Request = narrowed(w.request, b.step.Digest)
 	}
 	c.PackResult = b.mayPack(w.request)
@@ -216,19 +219,25 @@ func (b *branch) readPart(key []byte) *wire.TxnOutcome {
 
 // earlierResult returns what another try has left under a part's key, or nil. A reader's check is looked for whoever
 // calls now, since a retry may come under another API key.
-func (b *branch) earlierResult(w *write) *wire.IdempotencyRecord {
-	within := func(scope []byte) *wire.IdempotencyRecord {
-		if len(scope) == 0 || !b.step.Stamped {
-			return nil
-		}
-		return b.idempotencyRecord(narrowed(w.request, scope))
-	}
-	if w.Op == api.WriteRequest_CHECK { // This comes first, since a writer may have used the id since.
-		if result := cmp.Or(within(b.step.Digest), within(b.step.OtherDigest)); result != nil {
-			return result
+func (b *branch) earlierResult(w *write) (*wire.IdempotencyRecord, *api.Error) {
+	places := make([][]byte, 0, 4)
+	within := func(scope []byte) {
+		if len(scope) > 0 && b.step.Stamped {
+			places = append(places, narrowed(w.request, scope))
 		}
 	}
-	return cmp.Or(b.idempotencyRecord(w.request), within(b.invocation()))
+	if w.Op == api.WriteRequest_CHECK { // These come first, since a writer may have used the id since.
+		within(b.step.Digest)
+		within(b.step.OtherDigest)
+	}
+	places = append(places, w.request)
+	within(b.invocation())
+	for _, place := range places {
+		if result, doubt := b.resultFor(place, b.step.TokenUse); result != nil || doubt != nil {
+			return result, doubt
+		}
+	}
+	return nil, nil
 }
 
 func (b *branch) invocation() []byte {
@@ -445,7 +454,7 @@ func (b *branch) Refuse(refusal *api.Error, done func(logged bool)) {
 		b.openAttempt(b.whole)
 	}
 	result := &wire.Commit{Request: b.writes[0].request, Fingerprint: b.step.Fingerprint, Digest: b.step.Digest, Refusal: refusal}
-	switch {
+	switch result.TokenUse = b.step.TokenUse; {
 	case b.step.Invocation != 0:
 		result.Request = narrowed(result.Request, b.invocation())
 	case b.step.Parts[0].OfReader:

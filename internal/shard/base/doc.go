@@ -60,6 +60,7 @@
 //
 //	idempotency.go   the results of recent requests
 //	retries.go       telling what has become of a request id
+//	tokenuse.go      when a token of DynamoDB may be used again
 //	receipts.go      the results of the cluster that a standby has followed
 //	packs.go         storing many results in one row
 //	recent.go        telling that a request is new, without a read

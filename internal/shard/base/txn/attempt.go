@@ -48,6 +48,8 @@ type attempt struct {
 	otherDigest      []byte
 	// invocation is as in api.TransactRequest. It is 0 before data format 5.
 	invocation uint64
+	// tokenUse is nil unless the request's id stands for a token that may be used again.
+	tokenUse *wire.TokenUse
 	// entry is for the shards' trails. It is nil before data format 5.
 	entry *api.TrailEntry
 	// onlyChecks says that the attempt is served as a transactional get is. It logs nothing, since its caller may only read.
@@ -87,7 +89,7 @@ func (t *transaction) begin(sites []*site) {
 			a.otherFingerprint, a.otherDigest = schema.TransactionFingerprint(other), digest[:]
 		}
 		if t.writes.Stamped {
-			a.invocation = t.writes.Invocation
+			a.invocation, a.tokenUse = t.writes.Invocation, a.useOfToken()
 			a.markReadersChecks()
 		}
 		a.onlyChecks = onlyReads(h.term.View(), quota.Account(t.req.Account)) &&
@@ -103,6 +105,16 @@ func (t *transaction) begin(sites []*site) {
 	default:
 		a.round(a.others(), wire.TxnStep_PREPARED, func() { a.round(a.own(), wire.TxnStep_ANNOUNCED, a.commit) })
 	}
+}
+
+// useOfToken goes by the caller's clock too, so that a home whose own is slow cannot have the token run out early.
+func (a *attempt) useOfToken() *wire.TokenUse {
+	term := a.home.term
+	if a.writes.TokenCall == 0 || version.Lacks(term.View().Format, version.ReusedTokens) {
+		return nil
+	}
+	id, _ := schema.ParseRequestID(a.writes.RequestId) // It has been checked.
+	return &wire.TokenUse{Call: a.writes.TokenCall, TimeMs: max(term.ClusterTime().UnixMilli(), id.Millis())}
 }
 
 func (a *attempt) trailEntry() *api.TrailEntry {
@@ -256,6 +268,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.TriedOnlyHere = a.writes.GetTriedOnlyHere()
 		step.Digest, step.OnlyChecks, step.Invocation = a.digest, a.onlyChecks, a.invocation
 		step.OtherFingerprint, step.OtherDigest = a.otherFingerprint, a.otherDigest
+		step.TokenUse = a.tokenUse
 		step.Trail = trail.EntryFor(s.shard, a.entry)
 		step.MaxReplyBytes = a.writes.GetMaxReplyBytes()
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard

@@ -81,7 +81,7 @@ type ChangePage struct {
 
 // Watch yields the table's changes as they commit, each once. It waits through outages, and ends with an error:
 // the context's, or [ErrCursorExpired] if it has fallen too far behind. The first page comes at once,
-// and an empty one every few seconds, since a cursor that is not renewed expires.
+// and an empty one every few seconds, since a cursor that is not renewed expires. The loop may take as long over a page as it likes.
 func (t Table) Watch(ctx context.Context, w Watch) iter.Seq2[ChangePage, error] {
 	req := &api.ChangesRequest{
 		Table: t.name, Cursor: w.Cursor, Start: w.Start, Segment: uint32(w.Segment), Segments: uint32(w.Segments), Limit: uint32(w.Limit), Consumer: w.Consumer,

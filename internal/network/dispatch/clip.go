@@ -33,8 +33,9 @@ func clipRecords(reply *api.NativeReply) {
 		for _, c := range page.Changes {
 			clip(&c.Key, &c.Record, &c.Old, &c.Receipt)
 		}
-		if place := page.To.GetSnapshot(); place != nil {
-			clip(&place.Key)
+		clipPosition(page.To)
+		for _, start := range page.Starts {
+			clipPosition(start)
 		}
 	}
 	for _, result := range reply.BulkWrite.GetResults() {
@@ -47,6 +48,12 @@ func clipRecords(reply *api.NativeReply) {
 	for _, result := range reply.TransactGet.GetResults() {
 		clipGet(result.Reply)
 		clipError(result.Error)
+	}
+}
+
+func clipPosition(p *api.FeedPosition) {
+	if place := p.GetSnapshot(); place != nil {
+		clip(&place.Key)
 	}
 }
 

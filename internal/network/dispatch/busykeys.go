@@ -48,6 +48,17 @@ func (b *busyKeys) add(points uint32, places ...schema.Place) {
 	}
 }
 
+// refused notes that the key at one of a transaction's places had too long a line, and returns where its home should be instead.
+// The refusal names only the key that was latched first, and the others may be just as busy. So all get the points, and the busiest
+// is the one that comes most often. If only that one got them, clients would choose homes that take the latches out of order.
+func (b *busyKeys) refused(places []schema.Place, at int) int {
+	if known, busy := b.home(places); busy {
+		at = known
+	}
+	b.add(busyScore, places...)
+	return at
+}
+
 // home returns at which of its places a transaction should have its home, and whether any of them is busy.
 func (b *busyKeys) home(places []schema.Place) (at int, busy bool) {
 	b.mu.Lock()

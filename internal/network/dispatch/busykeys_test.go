@@ -35,3 +35,19 @@ func TestAHomeIsAtTheKeyThatStandsOutOrElseTheSameInAnyOrder(t *testing.T) {
 		t.Errorf("%d keys still have a score", len(b.scores))
 	}
 }
+
+func TestRefusalsAtTheFirstLatchMoveAHomeOnlyToAKeyThatStandsOut(t *testing.T) {
+	place := func(shard api.ShardID, key any) schema.Place {
+		return schema.Place{Table: &api.Table{}, Key: fmt.Append(nil, key), Shard: shard}
+	}
+	var pair, item busyKeys
+	for n := range 100 {
+		transfer, checkout := []schema.Place{place(2, "low"), place(3, "high")}, []schema.Place{place(2, n), place(3, "item")}
+		if at := pair.refused(transfer, 1); at != 0 && n > 0 {
+			t.Fatalf("after %d refusals, a transfer between the same two records takes its latches out of order", n)
+		}
+		if at := item.refused(checkout, 1); at != 1 {
+			t.Fatalf("after %d refusals, a checkout's home is not at its busy item", n)
+		}
+	}
+}

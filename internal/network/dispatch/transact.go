@@ -64,9 +64,8 @@ func (d *Dispatcher) transact(
 		return target{shard: places[home].Shard}, nil
 	})
 	if refusal, _ := errors.AsType[*api.Error](err); refusal.GetReason() == api.Error_RECORD_BUSY && refusal.Item != nil {
-		d.busy.add(busyScore, places[*refusal.Item])
-		if sent.MayMove && refusal.Code == api.Error_OVERLOADED {
-			return d.transact(ctx, req, id, int(*refusal.Item))
+		if next := d.busy.refused(places, int(*refusal.Item)); sent.MayMove && refusal.Code == api.Error_OVERLOADED {
+			return d.transact(ctx, req, id, next)
 		}
 	}
 	if err != nil {

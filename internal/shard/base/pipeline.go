@@ -44,8 +44,6 @@ const (
 	// So a burst or a pool of callers may queue, but a key that is offered too much keeps only a short line.
 	minWaiters   = 256
 	maxLatchWait = 250 * time.Millisecond
-	// The wait of a write that was nearer to the front than this may be the doing of one slow commit.
-	minPacedPlace = 8
 	// maxWaiters leaves most of a shard's places for requests to its other keys.
 	maxWaiters = 1024
 )
@@ -185,28 +183,12 @@ func (w *write) gap() time.Duration {
 	return min(keyGap*time.Duration(max(len(w.commit.GetMutations()), 1)+1)/2, maxKeyGap)
 }
 
-// passOnPace tells the next in line how fast the line has moved, when a write gets its latch.
-func (l *leader) passOnPace(w *write) {
-	if w.place >= minPacedPlace {
-		w.turnGap = (l.term.Now() - w.waitingSince) / time.Duration(w.place)
-	}
-	if _, next := w.guard.Waiters(); next != nil {
-		if later, isWrite := next.Owner.(*write); isWrite {
-			later.turnGap = w.turnGap
-		}
-	}
-}
-
 // lineTooLong refuses a write that has just begun to wait, if its key is offered more than it can take.
-// Without that, the line would grow until each write got its turn just before its deadline, and then missed it.
 func (l *leader) lineTooLong(w *write) *api.Error {
-	w.waitingSince = l.term.Now()
-	waiters, longest := w.guard.Waiters()
-	first, isWrite := longest.Owner.(*write)
-	w.place = waiters
+	now := l.term.Now()
 	// Writes that cannot overlap take a commit each, so even a short line may be too long for this one.
-	late := isWrite && waiters > minPacedPlace && time.Duration(waiters)*first.turnGap > max(w.req.Deadline-w.waitingSince, 0)/2
-	if late || waiters > maxWaiters || waiters > minWaiters && isWrite && w.waitingSince-first.waitingSince > maxLatchWait {
+	bound := locks.Bound{Waiters: minWaiters, Wait: maxLatchWait, Patience: max(w.req.Deadline-now, 0) / 2}
+	if !w.guard.MayWait(now, &bound) || w.guard.Waiters() > maxWaiters {
 		return shard.Overloaded(l.term, cause.Write, cause.RecordBusy, "one record of table %q is written faster than it can be", l.table.Name)
 	}
 	return nil

@@ -45,7 +45,7 @@ func (s *standing) covers(f *feed) bool { return s != nil && slices.Contains(s.h
 // sharesMark reports whether a write that could commit first had better mark first. That is so if its mark is standing
 // already, or if so many writes wait behind it that one mark saves the lane as many acknowledgements.
 func (st *standingMarks) sharesMark(w *write, f *feed) bool {
-	waiters, _ := w.guard.Waiters()
+	waiters := w.guard.Waiters()
 	return w.standing.covers(f) || waiters >= minWaiters
 }
 

@@ -1,6 +1,8 @@
 package scenarios
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -186,6 +188,41 @@ func TestARefusalWhoseCallerHasGoneAsksForNoBarrier(t *testing.T) {
 	hold.Release()
 	ahead.succeedsAtOnce()
 	s.expect(asked.Count() == 0, "a barrier was asked for")
+}
+
+// A transaction that gives its round up rejoins at the back, so a line of both kinds is soon led by writes.
+func TestABusyLargeRecordTakesSomeWritesAndTransactionsAndRefusesTheRestInTime(t *testing.T) {
+	const commitTime = 10 * time.Millisecond
+	s := begin(t)
+	s.put("ann", `"n":0,"filler":%q`, strings.Repeat("x", 40_000)).succeeds()
+	calls, n, draw := map[string][]*call{}, uint64(0), rand.New(rand.NewPCG(1, 2))
+	for began := s.Now(); s.Now() < began+2*timeout; {
+		hold := s.Hold(commits(s.home("ann")))
+		for range 8 {
+			kind, c := "writes", (*call)(nil)
+			if n++; draw.IntN(3) == 0 {
+				c = s.write("ann", increment("ann"))
+			} else {
+				kind, c = "transactions", s.transact("ann", n, addOne("ann"), addOne(fmt.Sprint(n)))
+			}
+			if at := s.Now() - began; at > time.Second && at < timeout {
+				calls[kind] = append(calls[kind], c)
+			}
+		}
+		s.Run(commitTime)
+		for _, step := range hold.Steal() {
+			step.Take()
+		}
+	}
+	for kind, made := range calls {
+		outcomes := map[api.Error_Code]int{}
+		for _, c := range made {
+			outcomes[c.code()]++
+		}
+		if len(outcomes) != 2 || outcomes[ok] < len(made)/50 || outcomes[api.Error_OVERLOADED] == 0 {
+			t.Errorf("the outcomes of the %s are %v", kind, outcomes)
+		}
+	}
 }
 
 // Each write of a large record takes a commit of its own, so a line of these callers would take twice their timeout.

@@ -14,6 +14,7 @@ package locks
 import (
 	"bytes"
 	"iter"
+	"time"
 	"unsafe"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -56,6 +57,10 @@ type Guard struct {
 	// follows is set until a guard that was granted behind others has been told that it is the first.
 	follows bool
 
+	// These two say when and where it began to wait.
+	waitingSince time.Duration
+	place        int
+
 	hiddenAt  api.LSN
 	answers   []*heldAnswer
 	undecided bool
@@ -72,6 +77,9 @@ type line struct {
 	holders, waiters int
 	position         int // in Table.lines
 	advancing        bool
+	// turnGap is how long each place has lately taken, and bound is one that Binds, if any has refused an owner.
+	turnGap time.Duration
+	bound   Bound
 }
 
 // Table has the locks of one shard. The zero value is ready for use.
@@ -171,8 +179,8 @@ func (g *Guard) Before() *Guard { return g.before }
 // Behind returns the guard that is next in the line, or nil.
 func (g *Guard) Behind() *Guard { return g.behind }
 
-// Waiters returns how many guards wait in this one's line, and the one of them that has waited longest.
-func (g *Guard) Waiters() (count int, longest *Guard) { return g.line.waiters, g.line.next }
+// Waiters returns how many guards wait in this one's line.
+func (g *Guard) Waiters() int { return g.line.waiters }
 
 func (t *Table) find(key []byte) *line {
 	if len(t.byKey) > 0 {
@@ -241,6 +249,7 @@ func (t *Table) advance(l *line) {
 
 func (t *Table) retire(l *line) {
 	delete(t.byKey, string(l.key))
+	l.turnGap, l.bound = 0, Bound{}
 	last := len(t.lines) - 1
 	moved := t.lines[last]
 	t.lines[l.position], moved.position = moved, l.position

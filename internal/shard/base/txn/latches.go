@@ -27,10 +27,10 @@ const (
 
 	// maxPreparedWait is that bound. The round of a small transaction ends sooner anyway.
 	maxPreparedWait = 2 * roundTimeout
-
-	// A branch is refused if more than maxWaiters wait for its key, and the first of them has for maxLatchWait.
-	maxWaiters, maxLatchWait = 32, 100 * time.Millisecond
 )
+
+// lineBound keeps a line from growing until every branch gets its turn only after its home has given it up.
+var lineBound = locks.Bound{Waiters: 32, Wait: 100 * time.Millisecond, PacedWaiters: 32, Patience: roundTimeout, Binds: true}
 
 func (p *Participant) patience() time.Duration {
 	return min(max(commitsOfPatience*p.commitTime, minPatience), maxPatience)
@@ -58,7 +58,7 @@ func (b *branch) latchNext() {
 		ahead := g.Before()
 		b.vote.Contended = b.vote.Contended || ahead != nil
 		// With two ahead of it, this shard had better be the transaction's home.
-		if b.step.MayMove && ahead != nil && ahead.Before() != nil || outcome != locks.Held && b.lineTooLong(g) {
+		if b.step.MayMove && ahead != nil && ahead.Before() != nil || outcome != locks.Held && !g.MayWait(b.owner.term.Now(), &lineBound) {
 			busy := shard.Overloaded(b.owner.term, cause.Write, cause.RecordBusy, "its record is wanted more often than it can be had")
 			b.end(nil, busy.Because(api.Error_RECORD_BUSY).OfPart(int(part.Item)))
 			return
@@ -99,18 +99,11 @@ func (b *branch) ReachedFront(*locks.Guard) {
 }
 
 // Granted makes a branch a locks.Owner.
-func (b *branch) Granted(*locks.Guard) {
-	if !b.ended() {
+func (b *branch) Granted(g *locks.Guard) {
+	if g.NoteTurn(b.owner.term.Now()); !b.ended() {
 		b.latched++
 		b.latchNext()
 	}
-}
-
-// lineTooLong keeps a line from growing until every branch gets its turn only after its home has given it up.
-func (b *branch) lineTooLong(g *locks.Guard) bool {
-	waiters, longest := g.Waiters()
-	first, isBranch := longest.Owner.(*branch)
-	return waiters > maxWaiters && isBranch && b.owner.term.Now()-first.beganAt > maxLatchWait
 }
 
 // watch notes who is in the way of a branch that waits, and looks again after its patience.

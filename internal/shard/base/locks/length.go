@@ -1,0 +1,47 @@
+package locks
+
+import "time"
+
+// A key that is offered more than it can take must refuse the excess. Otherwise its line grows until each owner gets its turn
+// just before it gives up. The line keeps the times itself, so that one rule holds whoever waits in it.
+
+// The wait of a guard that was nearer to the front than this may be the doing of one slow commit.
+const minPacedPlace = 8
+
+// Bound says which line is too long for an owner to join.
+type Bound struct {
+	// It may join while no more than Waiters wait, or while the first of them has for no longer than Wait.
+	Waiters int
+	Wait    time.Duration
+	// It may join while no more than PacedWaiters wait, or while the line's pace lets it expect its turn within Patience.
+	PacedWaiters int
+	Patience     time.Duration
+	// Binds holds every later owner to this bound too, once it has refused one and for as long as the line lasts.
+	// Owners with more patience would otherwise keep the line so long that these never got in.
+	Binds bool
+}
+
+// MayWait must be called when a guard has begun to wait. If it returns false, the owner should release the guard.
+func (g *Guard) MayWait(now time.Duration, own *Bound) bool {
+	l := g.line
+	g.waitingSince, g.place = now, l.waiters
+	if l.exceeds(own, now) {
+		if own.Binds {
+			l.bound = *own
+		}
+		return false
+	}
+	return !l.bound.Binds || !l.exceeds(&l.bound, now)
+}
+
+func (l *line) exceeds(b *Bound, now time.Duration) bool {
+	return l.waiters > b.Waiters && now-l.next.waitingSince > b.Wait ||
+		l.waiters > max(b.PacedWaiters, minPacedPlace) && time.Duration(l.waiters)*l.turnGap > b.Patience
+}
+
+// NoteTurn must be called when a guard that had to wait is granted its latch. It tells the line how fast that has moved.
+func (g *Guard) NoteTurn(now time.Duration) {
+	if g.place >= minPacedPlace {
+		g.line.turnGap = (now - g.waitingSince) / time.Duration(g.place)
+	}
+}

@@ -60,6 +60,7 @@
 //
 //	idempotency.go   the results of recent requests
 //	retries.go       telling what has become of a request id
+//	tokenuse.go      when a token of DynamoDB may be used again
 //	receipts.go      the results of the cluster that a standby has followed
 //	packs.go         storing many results in one row
 //	recent.go        telling that a request is new, without a read
@@ -97,7 +98,8 @@
 //	fill.go          applying what it has pulled
 //	earlyreads.go    answering reads while a merge waits for some other parent
 //	heirs.go         telling whether other shards have all of a replica's writes
-//	ancestors.go     judging the tokens of the shards that this one came from
+//	ancestors.go     which writes it has of the shards that it came from
+//	tokens.go        refusing the tokens of lost writes
 //
 // Change feeds and backups:
 //

@@ -2,14 +2,18 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/cli/progress"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 func drainCommand() *cobra.Command {
@@ -38,44 +42,61 @@ a cluster of three, add a fourth first.`,
 		if _, err := r.Alter(ctx, drain); err != nil {
 			return err
 		}
-		if err := r.awaitEmpty(ctx, node); err != nil {
+		status, err := awaitDrained(ctx, r.Client, r.notes, node)
+		if err != nil {
 			return err
 		}
-		status, _ := r.Status(ctx, &api.StatusRequest{})
 		fmt.Fprint(r.notes, lastCopiesOn(status, node))
 		return r.show(struct{}{}, func() { r.say("Node %s has no replicas, and can be switched off.", node) })
 	})
 }
 
-func (r *remote) awaitEmpty(ctx context.Context, node string) error {
+// drainWatcher is what awaitDrained needs of a client.
+type drainWatcher interface {
+	Catalog(context.Context) (*api.Delta, error)
+	Status(context.Context, *api.StatusRequest) (*api.StatusReply, error)
+}
+
+// awaitDrained returns the status that shows that a node can be switched off. Only the catalog's leader can show that, so it waits out an outage.
+func awaitDrained(ctx context.Context, cluster drainWatcher, notes io.Writer, node string) (*api.StatusReply, error) {
 	const pollGap = 250 * time.Millisecond
-	bar := progress.New(r.notes, "Draining "+node, "replicas")
+	bar := progress.New(notes, "Draining "+node, "replicas")
 	defer bar.Clear()
 	for total := int64(0); ; {
-		view, left := r.view(ctx), int64(0)
-		for _, shard := range view.Shards() {
-			for _, member := range shard.Members {
-				if view.Node(member.Node).GetName() == node {
-					left++
-				}
+		whole, err := cluster.Catalog(ctx)
+		left := replicasOn(new(topology.View).Apply(whole), node)
+		if err == nil && left == 0 {
+			var status *api.StatusReply
+			if status, err = cluster.Status(ctx, &api.StatusRequest{}); err == nil && status.CatalogUp && !mayYetLearnOfDrain(status, node) {
+				return status, nil
 			}
 		}
-		if left == 0 && !r.mayYetLearnOfDrain(ctx, node) {
-			return nil
+		if errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrUnauthenticated) {
+			return nil, fmt.Errorf("node %s goes on draining, but that cannot be watched: %w", node, err)
 		}
 		total = max(total, left)
 		bar.Set(total-left, total)
 		select {
 		case <-time.After(pollGap):
 		case <-ctx.Done():
-			return fmt.Errorf("stopped watching; node %s goes on draining, and has %d replicas left", node, left)
+			return nil, fmt.Errorf("stopped watching; node %s goes on draining, and has %d replicas left", node, left)
 		}
 	}
 }
 
+func replicasOn(view *topology.View, node string) (count int64) {
+	for _, shard := range view.Shards() {
+		for _, member := range shard.Members {
+			if view.Node(member.Node).GetName() == node {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // mayYetLearnOfDrain reports whether a node is up, and has yet to save that it is drained. Were it switched off now, it would fail every revocation.
-func (r *remote) mayYetLearnOfDrain(ctx context.Context, node string) bool {
-	status, _ := r.Status(ctx, &api.StatusRequest{})
+func mayYetLearnOfDrain(status *api.StatusReply, node string) bool {
 	return slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool {
 		return n.Up && n.Node.GetName() == node && n.Node.State == api.Node_DRAINING && !n.Node.KnowsDrained
 	})

@@ -40,6 +40,8 @@ func (d *definer) followCatalog() {
 	// A build that has failed lists the records that it failed on, and no shard needs those in its log.
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
 	table.Definitions = nil // Only backups need these.
+	// A catalog that has lost the table's opening would have it take loads again, over what clients have written and deleted since.
+	table.Restoring = table.Restoring && (l.table == nil || l.table.Restoring)
 	command := &wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}
 	if l.mayUse(version.ExactWalks) {
 		command.RecordsMoves, command.MovedOrders = true, l.droppedOrders(table)

@@ -50,6 +50,23 @@ func TestADroppedTableLosesItsNameAndLastsAsLongAsItsHold(t *testing.T) {
 	}
 }
 
+func TestADroppedTablesFiveReplicasGiveWayToADrain(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_SetReplicas{SetReplicas: &api.SetReplicas{Table: "orders", Replicas: 5}}}))
+	old := w.orders()
+	w.until("five replicas", func() bool { return len(w.view().Shard(old.Ranges[0].Shard).Members) == 5 })
+	if reply := w.ask(w.drain("n5")); reply.Error.GetCode() != api.Error_INVALID {
+		t.Fatalf("while the table is in use, a drain gets %v", reply)
+	}
+	w.do(w.setHold(&api.SetChanges{Table: "orders"}, 24*time.Hour))
+	w.do(w.dropTable("orders"))
+	w.do(w.drain("n5"))
+	w.until("the node is empty", func() bool { return w.view().Drained(nodeNamed(w.view(), "n5").Id) })
+	if _, err := w.view().TableForBackup(old.Id); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTheEndOfAHoldWaitsForNoShard(t *testing.T) {
 	w := worldWithOrders(t, 5)
 	w.do(w.setHold(&api.SetChanges{Table: "orders"}, time.Hour))

@@ -172,22 +172,32 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 		e.node(n.Id).State = api.Node_ACTIVE
 		return nil
 	}
+	if err := checkRoomWithout(l.ahead, n, l.ahead.MostReplicas()); err != nil {
+		if err := checkRoomWithout(l.ahead, n, l.ahead.MostReplicasInUse()); err != nil {
+			return err
+		}
+		lowerDroppedReplicas(e)
+	}
+	e.node(n.Id).State, e.node(n.Id).KnowsDrained = api.Node_DRAINING, false
+	l.roll.contact(n.Id).drainedAt = 0
+	return nil
+}
+
+// checkRoomWithout refuses to drain a node if the others have no good places for so many replicas of a shard.
+func checkRoomWithout(view *topology.View, n *api.Node, wanted int) *api.Error {
 	others := 0
-	for _, other := range l.ahead.Nodes() {
+	for _, other := range view.Nodes() {
 		if other != n && other.State == api.Node_ACTIVE {
 			others++
 		}
 	}
-	wanted := l.ahead.MostReplicas()
 	if others < wanted {
-		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, wanted)
+		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", n.Name, others, wanted)
 	}
 	// Three replicas crowd only once a whole zone is gone. That is how an operator gives one up, and zoneNotes says what it costs.
-	if wanted > api.DefaultReplicas && activeZones(l.ahead, 0).outliveOne(wanted) && !activeZones(l.ahead, n.Id).outliveOne(wanted) {
-		return api.Errorf(api.Error_INVALID, "draining %q would put most of some shards' %d replicas in one zone; add a node to zone %q first", name, wanted, n.Zone)
+	if wanted > api.DefaultReplicas && activeZones(view, 0).outliveOne(wanted) && !activeZones(view, n.Id).outliveOne(wanted) {
+		return api.Errorf(api.Error_INVALID, "draining %q would put most of some shards' %d replicas in one zone; add a node to zone %q first", n.Name, wanted, n.Zone)
 	}
-	e.node(n.Id).State, e.node(n.Id).KnowsDrained = api.Node_DRAINING, false
-	l.roll.contact(n.Id).drainedAt = 0
 	return nil
 }
 

@@ -48,6 +48,15 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 	return nil
 }
 
+// lowerDroppedReplicas leaves three to each dropped table that is kept for a backup. It has no name by which an operator could do that.
+func lowerDroppedReplicas(e *edit) {
+	for _, s := range e.from.Shards() {
+		if topology.Dropped(e.from.Table(s.Table)) && s.WantedReplicas() > api.DefaultReplicas {
+			e.shard(s.Id).Replicas = api.DefaultReplicas // The table keeps its number, which is for a restore.
+		}
+	}
+}
+
 // nodesForFive leaves two nodes on which to rebuild the catalog's replicas.
 const nodesForFive = api.MaxReplicas + 2
 

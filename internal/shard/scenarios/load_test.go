@@ -41,6 +41,22 @@ func TestALateTryOfALoadUndoesNoLaterOne(t *testing.T) {
 	s.partition("by_n", "ann").shows("ann")
 }
 
+func TestAShardThatHasServedTakesNoLoadThoughTheCatalogLosesItsOpening(t *testing.T) {
+	s := begin(t, offline)
+	s.load("ann", 0, `"n":1`).succeeds()
+	s.openTable()
+	written := s.put("ann", `"n":2`).version()
+	s.table.Restoring = true
+	s.BeginCatalogEra()
+	s.Publish(s.table)
+	s.Run(tick)
+	s.load("ann", written, `"n":1`).gets(api.Error_CONDITION_FAILED)
+	s.mergeAll().completes()
+	s.load("ann", written, `"n":1`).gets(api.Error_CONDITION_FAILED)
+	s.openTable()
+	s.expect(s.get("ann").succeeds().reply.GetGet().Version == written, "the write has been replaced")
+}
+
 func TestAChildGetsWhatIsLoadedBehindItsCopy(t *testing.T) {
 	s := begin(t, withLocalIndex, offline)
 	s.load("ann", 0, `"n":1`).succeeds()

@@ -12,3 +12,5 @@ A turn ends after 50 ms, so that a source which is down holds up nobody else. Lo
 **The test** is `TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing`. On the refused code, two further cuts failed 0 and 3 requests instead of 101,505. That has not been run again.
 
 **The cost.** While many leases are missing, a shard makes at most four wide pages for each round of checks: some hundreds a second, and 80 if they all wait for a source that is down.
+
+Those turns bounded too little, and [a gate for each lane](../cluster/work-does-not-grow-with-the-wait.md) has replaced them.

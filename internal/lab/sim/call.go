@@ -125,6 +125,7 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 		write.Retry = t.Retry
 		c.noteSent(write)
 	}
+	c.work.tries++
 	k.inquire(t)
 	latency, hasty := c.latency, c.timeout == 0
 	if hasty {

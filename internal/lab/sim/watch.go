@@ -316,7 +316,7 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	}
 	w.checkKept()
 	t.leaders[number], t.term = p, max(t.term, number)
-	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
+	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number, term, openCalls{}}
 }
 
 func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {
@@ -337,7 +337,9 @@ func (w *watched) Read(env shard.Replica) shard.Reader {
 type watchedLeader struct {
 	shard.Leader
 	*watched
-	term api.Term
+	term  api.Term
+	env   shard.Env
+	calls openCalls
 }
 
 // Tick holds all that an index's leader has cached to what it has stored, whether or not anybody asks for it.
@@ -372,7 +374,7 @@ func (l watchedLeader) Serve(req *shard.Request) {
 	} else if mark := new(wire.Intent); req.GetFeed().Invalidation(mark) {
 		l.noteMark(mark)
 	}
-	l.Leader.Serve(req)
+	l.serveCounted(req)
 }
 
 type watchedEnv struct {

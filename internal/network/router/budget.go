@@ -14,7 +14,7 @@ import (
 const (
 	// A probe costs as much as so many calls earn. What may be saved up lasts one call for a failover.
 	callsPerProbe, mostSavedProbes = 10, 32
-	// A call's own probes are between these times apart. The second is short enough to keep a bypass in mind (missedFor).
+	// A call's own probes for a missing leader are between these times apart. The second is short enough to keep a bypass in mind (missedFor).
 	leastOwnPause, mostOwnPause = 100 * time.Millisecond, 800 * time.Millisecond
 	// avoidFor is how long a node's request to be avoided holds.
 	avoidFor = 3 * time.Second
@@ -30,7 +30,7 @@ func (b *budget) earn() { b.spent = max(b.spent-1, 0) }
 
 // affords reports whether a call may be a probe now, and pays for that. Its first for a leader that is missing is free.
 func (r *Router) affords(c *Call, lacksLeader bool) bool {
-	pause := mostOwnPause
+	pause := doubtLiveAfter
 	if lacksLeader {
 		pause = min(max(c.probedAt-c.began, leastOwnPause), mostOwnPause)
 	}

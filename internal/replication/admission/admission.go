@@ -163,6 +163,9 @@ func (c *Controller) WeighLookups(share float64, queue time.Duration) {
 	c.lookupsAreLight = share < heavyShare && queue < c.shedAfter*leeway
 }
 
+// Crowded reports whether the lane is behind, and lookups are much of the cause.
+func (c *Controller) Crowded() bool { return !c.lookupsAreLight && (c.overdue >= 1 || c.Refusing()) }
+
 // Delay takes how long work has waited for the lane, on average and at least, and returns what to give to Tick.
 //
 // Refusing cures no stall, so only a standing queue begins it. From then on the average is bounded too, but more

@@ -15,7 +15,7 @@ import (
 const (
 	// gateRows keeps the lanes that read them busy for some tens of milliseconds. It grows with each gateRoundTrip of a slow network.
 	gateRows, gateRoundTrip = 2048, 10 * time.Millisecond
-	// While the lane is behind, the gate narrows to one part in so many of that, so that its cheap requests need not be
+	// While lookups keep the lane behind, the gate narrows to one part in so many of that, so that its cheap requests need not be
 	// refused for these. It then widens in so many steps.
 	narrowest, widenSteps = 8, 64
 	// A hold lapses after between one and two of these, so that a shard which does not answer cannot close the gate for good.
@@ -66,7 +66,7 @@ func NewGate(clock Clock, post func(func())) *Gate {
 	return &Gate{Limit: gateRows, clock: clock, post: post}
 }
 
-// Fit takes the usual time of a round trip between the cluster's nodes, and whether the lane is behind.
+// Fit takes the usual time of a round trip between the cluster's nodes, and whether lookups keep the lane behind.
 func (g *Gate) Fit(trip time.Duration, behind bool) {
 	most := gateRows + int(gateRows*trip/gateRoundTrip)
 	if behind {

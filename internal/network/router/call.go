@@ -214,7 +214,7 @@ func (r *Router) sendToFollowers(c *Call, n int) {
 	members := r.cluster.View().Shard(c.Shard).GetMembers()
 	after := slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == c.route.leader })
 	for _, suspects := range [...]bool{false, true} {
-		sent := 0
+		sent, spared := 0, false
 		for i := 0; i < len(members) && sent < n; i++ {
 			node := members[(after+1+i)%len(members)].Node
 			via := r.cluster.Via(node)
@@ -222,13 +222,14 @@ func (r *Router) sendToFollowers(c *Call, n int) {
 				continue
 			}
 			if r.avoids(node, members) {
+				spared = true
 				continue
 			}
 			if r.send(c, Try{Node: node, Via: via}) == nil {
 				sent++
 			}
 		}
-		if sent > 0 {
+		if sent > 0 || spared { // A copy at a silent node would only put a write in doubt.
 			return
 		}
 	}

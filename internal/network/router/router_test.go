@@ -541,3 +541,14 @@ func TestAWriteIsNotPutInDoubtAtANodeThatHasLongBeenSilent(t *testing.T) {
 		t.Errorf("a leader that was named again is passed over for node %d", next.Node)
 	}
 }
+
+func TestAWriteIsNotProbedAtASilentNodeInThePlaceOfAnAvoidedOne(t *testing.T) {
+	d := newDriver(t)
+	d.health[3] = Suspect
+	d.Avoid(2, func(api.ShardID) bool { return true }, d.now)
+	r := d.start(Call{Write: true})
+	d.tick()
+	if d.answer(d.expect(1)[0], &api.Error{Code: api.Error_OVERLOADED}); r.err.GetCode() != api.Error_OVERLOADED {
+		t.Errorf("it has ended: %t, with %v", r.done, r.err)
+	}
+}

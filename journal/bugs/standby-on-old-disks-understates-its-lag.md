@@ -6,8 +6,8 @@
 
 **Cause.** The lag went by the catalog's last cut alone.
 
-**Fix.** A standby's shard that has begun an era answers neither clients nor index shards until the follower has checked its token. A token that names only shards of a split that was undone fails too. [The design](../features/switchover.md) has the alternatives.
+**Fix.** A standby's shard that has begun an era answers neither clients nor index shards until the follower has checked its token. [The design](../features/switchover.md) has the alternatives.
 
 **Cost.** After a power cut a standby answers `unavailable` until its follower runs. A follower that is running ends that within about 12 s.
 
-**Test.** `TestAfterAPowerCutAStandbyServesOnceItsFollowerHasCheckedIt`, `TestAStandbysShardRefusesATokenThatNamesOnlyOtherShards`, and `model/standby.pml` with `-DLOSSES`.
+**Test.** `TestAfterAPowerCutAStandbyServesOnceItsFollowerHasCheckedIt`, and `model/standby.pml` with `-DLOSSES`.

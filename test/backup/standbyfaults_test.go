@@ -18,7 +18,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
-	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 )
 
@@ -260,19 +259,4 @@ func TestARevocationReachesAStandbyThatIsRestoringATable(t *testing.T) {
 	p.revoke("leaked")
 	p.cut()
 	eventually(t, "the key is revoked", func() bool { return len(p.standby.view().APIKeys()) == 0 })
-}
-
-// A restore of directories may undo a split, and the parent then knows nothing of its children's writes.
-func TestAStandbysShardRefusesATokenThatNamesOnlyOtherShards(t *testing.T) {
-	p := smallPair(t)
-	s := p.standby
-	p.check(s.followOnce(p.place, ""))
-	text, err := s.RenewToken(t.Context(), s.tableID())
-	p.check(err)
-	had, err := token.Parse(text)
-	p.check(err)
-	had.Positions[len(had.Positions)-1].Shard += 1000
-	if _, err = s.RenewToken(t.Context(), s.tableID(), had.String()); !errors.Is(err, client.ErrInvalid) {
-		t.Errorf("the token gave %v", err)
-	}
 }

@@ -1,10 +1,7 @@
 package base
 
 import (
-	"slices"
-
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -49,14 +46,10 @@ func (l *leader) notChecked() *api.Error {
 	return api.Errorf(api.Error_UNAVAILABLE, text, l.id)
 }
 
-// checkFollowersTokens follows a barrier and checkTokens. It calls done
+// checkFollowersTokens follows a barrier and acceptsTokens. It calls done
 // once the shard serves reads, if it is for this caller to bring that about.
 func (l *leader) checkFollowersTokens(req *shard.Request, op *api.LoadRequest, done func()) {
 	switch {
-	case l.table.Standby.GetFollower() == 0:
-		done()
-	case len(op.Tokens) > 0 && !l.isNamedIn(op.Tokens): // They are of its children, in a split that has been undone.
-		req.Fail(token.NoSuchWrite(l.id))
 	case !l.follows(op.Follower):
 		done()
 	case l.beginningEra:
@@ -66,14 +59,4 @@ func (l *leader) checkFollowersTokens(req *shard.Request, op *api.LoadRequest, d
 	default:
 		l.propose(&wire.BaseCommand{CheckedEra: l.lastEra()}, func(any) { done() })
 	}
-}
-
-// isNamedIn reports whether some tokens have a position of this shard, or of one that it descends from.
-func (l *leader) isNamedIn(tokens []string) bool {
-	return slices.ContainsFunc(tokens, func(text string) bool {
-		t, _ := token.Parse(text) // One that is damaged names no shard.
-		return slices.ContainsFunc(t.Positions, func(at token.Position) bool {
-			return at.Shard == l.id || wire.FindAncestor(l.timelines.Ancestors, at.Shard) != nil
-		})
-	})
 }

@@ -13,3 +13,12 @@
 **Cost.** A batch can take a timeout for each of its writes. A reader of samples must expect null.
 
 **Tests.** One for each in `clients/python/tests/test_outcomes.py` and `clients/typescript/tests/outcomes.test.ts`, and `TestASampleDoesNotPassForATableOfUnknownSize`.
+
+## Found while those were mended
+
+Python encoded a record again for each try, and its client for asyncio read the arguments only after the wait for a turn. A record that was changed meanwhile made a retry differ, so a write that was
+made could be called `Invalid`. All tries now have one text, and an awaited call copies its arguments as it begins. To copy them when the coroutine is *made* would need plain functions, which mocks do not take for coroutines.
+
+`TestAllClientsAnswerAlike` now runs one story, with frozen and killed nodes, through Go's client, both of Python's, and TypeScript's.
+
+An export under a rate of 2 calls a second took 84 s for 30 shards, and its polling was suspected. By counting, each shard needs at least four calls, which is 60 s. It was left as it is.

@@ -168,6 +168,17 @@ class BlockingTest(unittest.TestCase):
         self.call(self.node(lambda _: {}), lambda db: db.table("t").index("x").sample(["id"]), timeout=5)
         self.assertGreater(int(self.paths[-1].split("timeout_ms=")[1]), 10_000)
 
+    def test_a_caller_that_changes_its_record_changes_no_try(self) -> None:
+        record, sent = {"id": 1}, []
+
+        def lose_the_first(body: Any) -> Any:
+            sent.append(body["record"])
+            record["id"] = 2
+            return WRITTEN if body["retry"] else {"error": {"code": "outcome_unknown", "message": "lost"}}
+
+        self.call(self.node(lose_the_first), lambda db: db.table("t").put(record))
+        self.assertEqual(sent, [KEY, KEY])
+
     def test_the_timeout_may_be_infinite(self) -> None:
         self.call(self.node(lambda _: WRITTEN), lambda db: db.table("t").put(KEY), timeout=float("inf"))
 
@@ -270,6 +281,23 @@ class AsyncTest(BlockingTest):
             return survived
 
         self.assertEqual(self.call(self.node(lambda _: WRITTEN), survivors), [])
+
+    @mock.patch("ledgerline._async._MAX_CONNECTIONS", 1)
+    def test_a_call_that_waits_for_its_turn_keeps_its_arguments(self) -> None:
+        async def calls(db: ledgerline.AsyncClient) -> None:
+            record, table = {"id": 1}, db.table("t")
+            made = asyncio.gather(table.put(record), table.get(record), table.write_all([Put(record)]))
+            await asyncio.sleep(0)
+            record["id"] = 2
+            await made
+
+        def note(body: Any) -> Any:
+            sent.append(body.get("record") or body.get("key") or body["writes"][0]["put"]["record"])
+            return {**WRITTEN, "record": KEY, "results": [WRITTEN]}
+
+        sent: list[Any] = []
+        self.call(self.node(note), calls)
+        self.assertEqual(sent, [KEY] * 3)
 
     @mock.patch("ledgerline._async._MAX_CONNECTIONS", 1)
     def test_the_wait_for_a_turn_counts_only_behind_calls_that_time_out(self) -> None:

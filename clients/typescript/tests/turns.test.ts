@@ -1,8 +1,8 @@
 /** More calls at once than a node is sent. */
 
 import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import * as ll from "ledgerline";
 import { node } from "./nodes.js";
 
@@ -11,17 +11,26 @@ const gets = (db: ll.Client, length: number) =>
   Promise.allSettled(Array.from({ length }, (_, id) => db.table("t").get({ id })));
 
 test("no call stays in line for a node that the client has turned from", async (t) => {
-  let frozen: number | undefined;
-  let lost = 0;
-  // The node that is called first never answers.
-  const nodes = [0, 1].map((i) => node(t, () => ((frozen ??= i) === i ? void lost++ : row)));
-  const results = await gets(new ll.Client(await Promise.all(nodes), { timeoutMs: 12_000 }), 600);
-  assert.deepEqual([results.filter(({ status }) => status === "rejected"), lost], [[], 128]);
+  let bad: number | undefined;
+  const held: ServerResponse[] = [];
+  // The node that is called first answers nothing, and drops its connections once it has all that it may get.
+  const nodes = [0, 1].map((i) =>
+    node(t, (_, response) => {
+      if ((bad ??= i) !== i) return row;
+      if (held.push(response) >= 128) for (const lost of held) lost.destroy();
+      return undefined;
+    }),
+  );
+  const results = await gets(new ll.Client(await Promise.all(nodes), { timeoutMs: 180_000 }), 600);
+  assert.deepEqual([results.filter(({ status }) => status === "rejected"), held.length], [[], 128]);
 });
 
 test("a healthy node serves a line that is longer than the timeout", async (t) => {
-  const db = new ll.Client(await node(t, () => sleep(400, row)), { timeoutMs: 6000 });
-  const results = await gets(db, 128 * 17);
+  let answers = 0;
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 50 * answers); // So the last call waits for over three minutes.
+  const db = new ll.Client(await node(t, () => (answers++, row)), { timeoutMs: 180_000 });
+  const results = await gets(db, 4000);
   assert.equal(results.filter(({ status }) => status === "rejected").length, 0);
 });
 

@@ -37,7 +37,9 @@ func (c backwards) BulkWrite(ctx context.Context, writes []*api.WriteRequest, st
 			return results
 		default:
 		}
-		if reply, err := c.Write(ctx, w); err == nil {
+		if isProbe(w) {
+			results[i] = &api.WriteResult{Error: &api.Error{Code: api.Error_CONDITION_FAILED}}
+		} else if reply, err := c.Write(ctx, w); err == nil {
 			results[i] = &api.WriteResult{Reply: reply}
 		} else {
 			refusal, _ := errors.AsType[*api.Error](err)
@@ -65,6 +67,11 @@ func asksTime(req *api.WriteRequest) bool {
 		panic("the import deletes a record")
 	}
 	return true
+}
+
+// isProbe reports whether a write only asks about a record. These clusters tell nothing.
+func isProbe(req *api.WriteRequest) bool {
+	return req.Op == api.WriteRequest_DELETE && req.IfAbsent && req.Condition.EqualVT(&api.Condition{Op: api.Condition_OR})
 }
 
 func (t *table) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {

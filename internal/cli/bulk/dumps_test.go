@@ -59,7 +59,7 @@ func TestRealDumpsAreRefusedUntilTheirFlagsAreGiven(t *testing.T) {
 }
 
 func TestWhatADumpMayHaveWrittenIsNotGuessedAt(t *testing.T) {
-	escapes := CSVOptions{Escapes: new(true)}
+	escapes, unnamed := CSVOptions{Escapes: new(true)}, CSVOptions{Escapes: new(true), Columns: []string{"id", "a"}}
 	for _, c := range []struct {
 		text    string
 		options CSVOptions
@@ -71,7 +71,13 @@ func TestWhatADumpMayHaveWrittenIsNotGuessedAt(t *testing.T) {
 		{"id,a,b\n\n1,\"x\ny\",\"NULL\"\n", CSVOptions{}, `"b":"NULL"`},
 		{"id,a\n1,C:\\new\n", CSVOptions{}, "--escapes=false"},
 		{"id,a\n1,C:\\new\n", CSVOptions{Escapes: new(false)}, `"C:\\new"`},
-		{"id,a\n1,C:\\new\n2,C:\\Users\n", CSVOptions{}, `"C:\\new"`},
+		{"id,a\n1,C:\\new\n2,C:\\Users\n", CSVOptions{}, "line 2 can be read in two ways"},
+		{"id,a\n2,C:\\Users\\new\n", CSVOptions{}, `"C:\\Users\\new"`},
+		{"1\tx\r\n2\ty\r\n", unnamed, "may be part of the last value"},
+		{"1\tx\r\n2\t\\N\r\n", unnamed, `{"id":1,"a":"x"} {"id":2}`},
+		{"1\t5\r\n", unnamed, `{"id":1,"a":5}`},
+		{"1,\"x\"\n2,y\n", unnamed, "add --quotes"},
+		{"1,\"x\"\r\n2,\"y\"\r\n", unnamed, `{"id":1,"a":"x"} {"id":2,"a":"y"}`},
 		{"id,a\n1,x\\ny\n2,A4\\\\A5\n3,caf\\303\\251\n", CSVOptions{}, "line 2 can be read in two ways"},
 		{"id\ta\n1\tNULL\n2\t\n", escapes, `--null '\N' if it is text`},
 		{"id\ta\n1\tNULL\n2\t\n", CSVOptions{Escapes: new(true), Null: new(`\N`)}, `{"id":1,"a":"NULL"} {"id":2,"a":""}`},

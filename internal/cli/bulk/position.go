@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,8 +35,18 @@ type Batch struct {
 	// Millis and Seed give each line that is marked as sent its request id.
 	Millis int64  `json:"millis"`
 	Seed   uint64 `json:"seed,string"`
+	// Redrawn has the lines, by their numbers, that have since got another id.
+	Redrawn map[int64]Draw `json:"redrawn,omitempty"`
+	// Before has tokens of writes that were made before any of those ids was sent.
+	Before []string `json:"before,omitempty"`
 	// Runs cannot be worked out again, since the table's records and indexes may have changed. Version 0.1.0 saved none.
 	Runs *Runs `json:"runs,omitempty"`
+}
+
+// Draw gives a line an id.
+type Draw struct {
+	Millis int64  `json:"millis"`
+	Seed   uint64 `json:"seed,string"`
 }
 
 type mark = byte
@@ -43,7 +54,7 @@ type mark = byte
 const (
 	// unwritten has not taken effect under any id, and cannot.
 	unwritten mark = '.'
-	// sent may have taken effect under the batch's id for it, and under no other.
+	// sent may have taken effect under the id that its batch has for it, and under no other.
 	sent mark = '?'
 	// written is also the mark of a blank line.
 	written mark = '+'
@@ -51,8 +62,20 @@ const (
 	leftOut mark = '-'
 )
 
+func (b Batch) drawOf(l *line) Draw { return cmp.Or(b.Redrawn[l.number], Draw{b.Millis, b.Seed}) }
+
 func (b Batch) requestID(l *line) []byte {
-	return schema.NewRequestID(time.UnixMilli(b.Millis), b.Seed+uint64(l.number)).Bytes()
+	d := b.drawOf(l)
+	return schema.NewRequestID(time.UnixMilli(d.Millis), d.Seed+uint64(l.number)).Bytes()
+}
+
+// newestOf returns the time of the newest id that some lines have.
+func (b Batch) newestOf(lines []*line) time.Time {
+	var millis int64
+	for _, l := range lines {
+		millis = max(millis, b.drawOf(l).Millis)
+	}
+	return time.UnixMilli(millis)
 }
 
 func (b Batch) restore(lines []*line) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,7 +31,8 @@ import (
 //     after a crash the refused line could otherwise succeed, on top of its successor. For that reason a line that frees a
 //     unique value waits for all earlier ones of its run.
 //
-// A line whose id the cluster has forgotten stays in doubt.
+// A retry also makes a write that was never sent. So no line is retried ahead of an earlier one of its run, which gets a new id first.
+// A line whose id the cluster has forgotten stays in doubt, unless its record tells: see forgotten.go.
 
 const (
 	// writers is how many single writes are in flight at once, or wait for room on the link.
@@ -43,6 +45,13 @@ const (
 
 // write deals with every line of a batch. It gives up on rounds that have long settled nothing.
 func (r *importer) write(ctx context.Context, b *batch) error {
+	if r.at.Batch.Marks != "" {
+		open := openLines(b.lines)
+		if err := r.settleForgotten(ctx, b.lines); err != nil {
+			return err
+		}
+		r.settle(b.lines, open)
+	}
 	for slices.ContainsFunc(b.lines, (*line).open) {
 		if err := persist(ctx, func() error { return r.round(ctx, b) }); err != nil {
 			return err
@@ -52,6 +61,18 @@ func (r *importer) write(ctx context.Context, b *batch) error {
 }
 
 func (l *line) open() bool { return l.mark == unwritten || l.mark == sent }
+
+func openLines(lines []*line) []*line {
+	return slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
+}
+
+// settle brings the position up to date with the lines that were open.
+func (r *importer) settle(lines, open []*line) {
+	for _, l := range open {
+		r.count(l)
+	}
+	r.at.Batch.Marks, r.at.Witnesses = string(marksOf(lines)), r.written.list()
+}
 
 // round settles the lines that have been sent, if there are any, and otherwise sends the unwritten ones.
 func (r *importer) round(ctx context.Context, b *batch) error {
@@ -67,19 +88,27 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 				marks[i] = sent
 			}
 		}
-		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64(), Runs: b.runs}
+		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, soundLines(lines, unwritten)).UnixMilli(), Seed: rand.Uint64(), Runs: b.runs}
+		for _, w := range ahead.Witnesses {
+			ahead.Batch.Before = append(ahead.Batch.Before, w.Token)
+		}
+	} else if early := b.runs.aheadOfSent(lines); len(early) > 0 {
+		draw := Draw{r.timeForIDs(ctx, early).UnixMilli(), rand.Uint64()}
+		ahead.Batch.Redrawn = map[int64]Draw{}
+		maps.Copy(ahead.Batch.Redrawn, r.at.Batch.Redrawn)
+		for _, l := range early {
+			l.mark, ahead.Batch.Redrawn[l.number] = sent, draw
+		}
+		ahead.Batch.Marks = string(marksOf(lines))
 	}
 	if err := r.Reached(ahead); err != nil {
 		return err
 	}
 	r.at = ahead
 
-	open := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
+	open := openLines(lines)
 	setback, err := r.send(ctx, b.runs.group(lines, due))
-	for _, l := range open {
-		r.count(l)
-	}
-	r.at.Batch.Marks, r.at.Witnesses = string(marksOf(lines)), r.written.list()
+	r.settle(lines, open)
 	if err == nil && !slices.ContainsFunc(open, func(l *line) bool { return !l.open() }) {
 		return setback
 	}
@@ -88,7 +117,6 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 
 // timeForIDs goes by the cluster's time. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
 func (r *importer) timeForIDs(ctx context.Context, lines []*line) time.Time {
-	lines = soundLines(lines, unwritten)
 	for try := 0; try < maxTimeTries && len(lines) > 0 && r.usable.IsZero(); try++ {
 		err := r.askTime(ctx, lines[try*len(lines)/maxTimeTries])
 		if usable, refused := idtime.Refused(err); refused {

@@ -1,10 +1,12 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -156,6 +158,30 @@ func TestCtrlCLeavesNoLineInDoubt(t *testing.T) {
 	at, _, err := into.load(ctx, `{"id":0,"n":1}`+"\n"+`{"id":0,"n":2}`+"\n"+`{"id":0,"n":3}`, Position{})
 	if !errors.Is(err, context.Canceled) || at.Written() != "1-2" || at.Unsettled() != "" || into.writes != 2 {
 		t.Errorf("stopped at %+v with %v, after %d writes", at, err, into.writes)
+	}
+}
+
+func TestNoRetryOvertakesALineThatWasRefusedAsOverloaded(t *testing.T) {
+	var order []int64
+	var refusedID []byte
+	var saved Position
+	into := &table{refuse: func(id int64, req *api.WriteRequest) error {
+		if id == 1 && (refusedID == nil || bytes.Equal(req.RequestId, refusedID)) {
+			refusedID = req.RequestId
+			return client.ErrOverloaded
+		}
+		if !bytes.Equal(req.RequestId, saved.Batch.requestID(&line{number: id})) {
+			t.Errorf("the id of line %d has not been saved", id)
+		}
+		order = append(order, id)
+		return nil
+	}}
+	im := importInto(into)
+	im.Reached = func(at Position) error { saved = at; return nil }
+	sharingAValue := &Runs{Follows: map[int]int{1: 0}}
+	killed := Position{Batch: Batch{Marks: "??", Millis: time.Now().UnixMilli(), Runs: sharingAValue}}
+	if _, err := im.Run(t.Context(), linesOf(`{"id":1}`+"\n"+`{"id":2}`), killed); err != nil || !slices.Equal(order, []int64{1, 2}) {
+		t.Errorf("wrote the lines %v, and ended with %v", order, err)
 	}
 }
 

@@ -146,6 +146,22 @@ func (r *Runs) valid() bool {
 	return true
 }
 
+// aheadOfSent returns the sound lines that are unwritten, though a later one of their run has been sent.
+func (r *Runs) aheadOfSent(lines []*line) (ahead []*line) {
+	hasSent := map[int]bool{}
+	for i, l := range slices.Backward(lines) {
+		if first, follows := r.Follows[i]; follows {
+			i = first
+		}
+		if l.mark == sent {
+			hasSent[i] = true
+		} else if l.mark == unwritten && l.refusal == nil && hasSent[i] {
+			ahead = append(ahead, l)
+		}
+	}
+	return ahead
+}
+
 // group returns the sound lines that have a mark, by their runs.
 func (r *Runs) group(lines []*line, m mark) [][]*line {
 	runs := make([][]*line, len(lines))

@@ -47,7 +47,7 @@ func (w *witnesses) add(text string, partition func() []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, at := range t.Positions {
-		if era := (token.Position{Table: at.Table, Shard: at.Shard, Era: at.Era}); at.LSN > w.last[era].lsn {
+		if era := eraOf(at); at.LSN > w.last[era].lsn {
 			w.last[era] = witnessAt{Witness{text, partition()}, at.LSN}
 		}
 	}

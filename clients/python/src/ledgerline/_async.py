@@ -10,6 +10,7 @@ from typing import Any, Concatenate, ParamSpec, cast
 
 from . import _http, _streams
 from ._calls import ClientCalls
+from ._copies import copied
 from ._errors import Error, NotCurrent, OutcomeUnknown, Unavailable
 from ._results import Changes, Row, Written
 from ._session import Tokens
@@ -82,11 +83,11 @@ class AsyncClient(ClientCalls):
 
         It returns a result for each, which for a Check is None. An error's item says which part has caused it.
         """
-        return await self._run(transact(self, None, parts, request_id, retry))
+        return await self._run(transact(self, None, copied(list(parts)), request_id, retry))
 
     async def transact_get(self, keys: Iterable[tuple[str, Fields]]) -> list[Row | None]:
         """Reads up to 100 records at one instant, each by its table's name and its key. One that is absent is None."""
-        return await self._run(transact_get(self, keys))
+        return await self._run(transact_get(self, copied(list(keys))))
 
     async def _run(self, steps: Steps[T]) -> T:
         """The wait for a turn counts against a call's time only if a call ahead of it has run out of its own.
@@ -173,7 +174,7 @@ def _awaited(
 ) -> Callable[Concatenate[_Source, P], Coroutine[Any, Any, T]]:
     @functools.wraps(call)
     async def method(self: _Source, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return await self._client._run(call(self, *args, **kwargs))
+        return await self._client._run(call(self, *copied(args), **copied(kwargs)))
 
     return method
 
@@ -190,7 +191,7 @@ class AsyncSession(Tokens):
         self, parts: Iterable[tuple[str, Write]], *, request_id: str | None = None, retry: bool = False
     ) -> list[Written | None]:
         """Is the client's transact, after which the session's queries reflect the whole transaction."""
-        return await self._client._run(transact(self._client, self, parts, request_id, retry))
+        return await self._client._run(transact(self._client, self, copied(list(parts)), request_id, retry))
 
 
 class _Source(SourceCalls):
@@ -214,6 +215,7 @@ class _Source(SourceCalls):
         return self._rows(None, options)
 
     async def _rows(self, match: Fields | None, options: dict[str, Any]) -> AsyncIterator[Row]:
+        match, options = copied((match, options))
         while True:
             page = await self._client._run(self._any_page(match, options))
             for row in page.rows:

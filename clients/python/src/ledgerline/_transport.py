@@ -85,11 +85,13 @@ class Transport:
     ) -> Steps[Any]:
         """A request that writes must have request ids. Its body is marked as a retry once a try may have arrived."""
         setback: Error = Unavailable("no time to try")
+        # All tries must be one request, though the caller may change its record meanwhile.
+        fixed = {name: _json.Encoded(_json.encode(value)) for name, value in body.items() if name != "retry"}
         while (left := clock.left()) > 0:
             node = self._node
             seconds = min(left, clock.timeout * _SHARE_OF_ONE_TRY)
             try:
-                reply = yield from self._try(self._addresses[node], method, path, body, seconds, left)
+                reply = yield from self._try(self._addresses[node], method, path, body | fixed, seconds, left)
                 if any(r.get("error", {}).get("code") in _OUT_OF_REACH for r in reply.get("results", ())):
                     self._node = (node + 1) % len(self._addresses)  # It answers a batch though it may be cut off.
                 return reply

@@ -1,0 +1,28 @@
+# A resumed import left lines out, or gave a value to the later line
+
+**Found** by a review of the known limits of 0.2.0, and by a tester's reading.
+
+## Resumed after ten minutes
+
+The shards had forgotten the ids of the last batch, so all its lines, up to 65,536, were named as in doubt and left out. That included those that had been written.
+
+Once its ids are forgotten no old try can take effect, so the import now looks at the batch's records (`bulk/forgotten.go`). A record that equals its line needs nothing,
+and one that is older than the batch has not had it. An absent record is the usual case, and the hard one: the line never arrived, or it did and was deleted.
+The bookmark therefore keeps each shard's LSN from before the batch. If every LSN since is the version of a record of the batch, nothing was deleted or written over.
+
+| Other ways | Why not |
+|---|---|
+| Put absent lines anyway | It brings back what the application has deleted. |
+| Keep the results for longer | It only moves the limit, and every write pays. |
+| A mark in the table for each line | It takes a transaction for each. |
+
+**Still open.** Any other write to the shard, a logged refusal, a split or a new leader makes a gap in those LSNs, and absent lines then stay in doubt. They are named, and the command fails.
+
+**Cost.** A resumed batch first sends one refused delete for each key, and two if its ids are forgotten.
+
+## A retry overtook an earlier line
+
+After a kill all open lines are retried, and a retry makes a write that was never sent. If the first of two lines with one unique value was finally refused as overloaded, it
+waited for a new id until the second had been retried, and had taken the value. The first now gets its own new id, which is saved, before the second is retried.
+
+**Tests.** `TestAnImportThatIsResumedLateGoesByItsRecords` and `TestNoRetryOvertakesALineThatWasRefusedAsOverloaded`.

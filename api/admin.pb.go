@@ -842,8 +842,10 @@ type Promote struct {
 	DemotedUs int64 `protobuf:"varint,2,opt,name=demoted_us,json=demotedUs,proto3" json:"demoted_us,omitempty"`
 	// It may have only a part of a cut.
 	AcceptPartialCut bool `protobuf:"varint,3,opt,name=accept_partial_cut,json=acceptPartialCut,proto3" json:"accept_partial_cut,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest stamp of any write that the other cluster has decided, if the caller knows it. 0 says that there is none.
+	LastStampMs   *int64 `protobuf:"varint,4,opt,name=last_stamp_ms,json=lastStampMs,proto3,oneof" json:"last_stamp_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promote) Reset() {
@@ -897,13 +899,22 @@ func (x *Promote) GetAcceptPartialCut() bool {
 	return false
 }
 
+func (x *Promote) GetLastStampMs() int64 {
+	if x != nil && x.LastStampMs != nil {
+		return *x.LastStampMs
+	}
+	return 0
+}
+
 // Demote stops all writes, or notes that a backup has all that came before.
 type Demote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Role's present epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in Demotion.
-	SavedAt       string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	SavedAt string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	// Without that: one for the Demotion's places.
+	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,10 +963,19 @@ func (x *Demote) GetSavedAt() string {
 	return ""
 }
 
+func (x *Demote) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
 // FollowKeys gives a standby the API keys of its backup, in place of those that came from there earlier. It needs `follower`.
 type FollowKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The first 8 bytes of the hash of each key that the backup has. Those that are not among `keys` stay as they are.
+	Kept          []byte `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1013,13 @@ func (*FollowKeys) Descriptor() ([]byte, []int) {
 func (x *FollowKeys) GetKeys() []*APIKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *FollowKeys) GetKept() []byte {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -2959,7 +2986,9 @@ type NodeStatus struct {
 	Detours        []NodeID        `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	OtherHistories *OtherHistories `protobuf:"bytes,31,opt,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
 	// Unless empty, why its marker would not outlast its process. A crash then counts as a reboot.
-	NoMarker      string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	NoMarker string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	// Random, and new at each start of the node. It is 0 while the node or the catalog is down, or the catalog's leader runs 0.2.0.
+	Run           uint64 `protobuf:"fixed64,7,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3069,6 +3098,13 @@ func (x *NodeStatus) GetNoMarker() string {
 		return x.NoMarker
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 // OtherHistories is what a node keeps of histories that the cluster has left, and whom it has met with another.
@@ -3705,18 +3741,22 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06change\"\\\n" +
 	"\fFollowBackup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
-	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"l\n" +
+	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"\xa7\x01\n" +
 	"\aPromote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"demoted_us\x18\x02 \x01(\x03R\tdemotedUs\x12,\n" +
-	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\"9\n" +
+	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\x12'\n" +
+	"\rlast_stamp_ms\x18\x04 \x01(\x03H\x00R\vlastStampMs\x88\x01\x01B\x10\n" +
+	"\x0e_last_stamp_ms\"O\n" +
 	"\x06Demote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\"7\n" +
+	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\x12\x14\n" +
+	"\x05place\x18\x03 \x01(\tR\x05place\"K\n" +
 	"\n" +
 	"FollowKeys\x12)\n" +
-	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\"\xed\x03\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\fR\x04kept\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
@@ -3888,7 +3928,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x11 \x03(\v2\x16.ledgerline.v1.SettingR\bsettings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
-	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xaf\x03\n" +
+	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xc1\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -3902,7 +3942,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\adetours\x18< \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\adetours\x12F\n" +
 	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\x12\x1c\n" +
-	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\"w\n" +
+	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\x12\x10\n" +
+	"\x03run\x18\a \x01(\x06R\x03run\"w\n" +
 	"\x0eOtherHistories\x12\x1b\n" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +
@@ -4185,6 +4226,7 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_EnableApiKey)(nil),
 		(*AlterRequest_SetSetting)(nil),
 	}
+	file_api_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}

@@ -348,6 +348,10 @@ func (m *Promote) CloneVT() *Promote {
 	r.Epoch = m.Epoch
 	r.DemotedUs = m.DemotedUs
 	r.AcceptPartialCut = m.AcceptPartialCut
+	if rhs := m.LastStampMs; rhs != nil {
+		tmpVal := *rhs
+		r.LastStampMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +370,7 @@ func (m *Demote) CloneVT() *Demote {
 	r := new(Demote)
 	r.Epoch = m.Epoch
 	r.SavedAt = m.SavedAt
+	r.Place = m.Place
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -388,6 +393,11 @@ func (m *FollowKeys) CloneVT() *FollowKeys {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.Kept; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Kept = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1090,6 +1100,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Damage = m.Damage.CloneVT()
 	r.OtherHistories = m.OtherHistories.CloneVT()
 	r.NoMarker = m.NoMarker
+	r.Run = m.Run
 	if rhs := m.Detours; rhs != nil {
 		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2048,6 +2059,9 @@ func (this *Promote) EqualVT(that *Promote) bool {
 	if this.AcceptPartialCut != that.AcceptPartialCut {
 		return false
 	}
+	if p, q := this.LastStampMs, that.LastStampMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2068,6 +2082,9 @@ func (this *Demote) EqualVT(that *Demote) bool {
 		return false
 	}
 	if this.SavedAt != that.SavedAt {
+		return false
+	}
+	if this.Place != that.Place {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2102,6 +2119,9 @@ func (this *FollowKeys) EqualVT(that *FollowKeys) bool {
 				return false
 			}
 		}
+	}
+	if string(this.Kept) != string(that.Kept) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3142,6 +3162,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Rejoining != that.Rejoining {
+		return false
+	}
+	if this.Run != that.Run {
 		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
@@ -4274,6 +4297,11 @@ func (m *Promote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastStampMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastStampMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AcceptPartialCut {
 		i--
 		if m.AcceptPartialCut {
@@ -4327,6 +4355,13 @@ func (m *Demote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Place) > 0 {
+		i -= len(m.Place)
+		copy(dAtA[i:], m.Place)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Place)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.SavedAt) > 0 {
 		i -= len(m.SavedAt)
 		copy(dAtA[i:], m.SavedAt)
@@ -4371,6 +4406,13 @@ func (m *FollowKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Kept) > 0 {
+		i -= len(m.Kept)
+		copy(dAtA[i:], m.Kept)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Kept)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -6283,6 +6325,12 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Rejoining != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rejoining))
 		i--
@@ -7305,6 +7353,9 @@ func (m *Promote) SizeVT() (n int) {
 	if m.AcceptPartialCut {
 		n += 2
 	}
+	if m.LastStampMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LastStampMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7319,6 +7370,10 @@ func (m *Demote) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	l = len(m.SavedAt)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Place)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7337,6 +7392,10 @@ func (m *FollowKeys) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Kept)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8093,6 +8152,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Rejoining != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rejoining))
+	}
+	if m.Run != 0 {
+		n += 9
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -9962,6 +10024,26 @@ func (m *Promote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptPartialCut = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStampMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastStampMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10068,6 +10150,42 @@ func (m *Demote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SavedAt = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Place", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Place = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10152,6 +10270,37 @@ func (m *FollowKeys) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kept = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15028,6 +15177,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)

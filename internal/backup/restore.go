@@ -53,12 +53,16 @@ type RestoreOptions struct {
 	Workers int
 	// MemoryBytes bounds the changes that are held at a time. With more, the files are read several times.
 	MemoryBytes int64
+	// StallTimeout is how long a node that loads its share may get no further, or 0 for a minute.
+	StallTimeout time.Duration
 	// Progress is told how many rows a step has gone through. Its calls do not overlap.
 	Progress func(step string, done, total int64)
 	// Resuming is told if the moment is that of an interrupted run, and so may not be the last.
 	Resuming func(at time.Time)
 	// follower, unless 0, makes the tables for a standby.
 	follower uint64
+	// loaded, unless nil, is told of each table before its records are counted. Its calls may overlap.
+	loaded func(context.Context, api.TableID) error
 }
 
 // RestoreWorkers is the default of RestoreOptions.Workers. Each mostly waits for the cluster, and holds about 20 MB.
@@ -139,7 +143,7 @@ func (r *restore) serve(ctx context.Context, targets []*target) (Restored, error
 			}
 		}
 	}
-	for _, step := range []func(context.Context, *target) error{r.checkCount, r.finish} {
+	for _, step := range []func(context.Context, *target) error{r.tellLoaded, r.checkCount, r.finish} {
 		if err := sideBySide(ctx, targets, step); err != nil {
 			return Restored{}, err
 		}
@@ -337,6 +341,17 @@ func (r *restore) awaitIndex(ctx context.Context, t *target, x *api.Index) error
 
 func besideDuplicates(table, index string) error {
 	return fmt.Errorf("index %s/%s has failed, since some records share a value; it is built again to serve beside them, and `ledgerline status` names it until they are mended", table, index)
+}
+
+func (r *restore) tellLoaded(ctx context.Context, t *target) error {
+	if r.loaded == nil {
+		return nil
+	}
+	table, err := r.find(ctx, t)
+	if err != nil || !table.Restoring {
+		return err
+	}
+	return r.loaded(ctx, table.Id)
 }
 
 // checkCount finds out whether the cluster has lost loads, by a give-up or by being rolled back to old disks. The table

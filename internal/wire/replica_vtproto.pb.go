@@ -533,6 +533,7 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r.MissingThrough = m.MissingThrough
 	r.GivenUpBy = m.GivenUpBy
 	r.Ticket = m.Ticket.CloneVT()
+	r.Rank = m.Rank
 	if rhs := m.BoundTo; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -982,6 +983,7 @@ func (m *LaneRoom) CloneVT() *LaneRoom {
 	}
 	r := new(LaneRoom)
 	r.DelayMs = m.DelayMs
+	r.Helpless = m.Helpless
 	if rhs := m.Load; rhs != nil {
 		tmpVal := *rhs
 		r.Load = &tmpVal
@@ -1901,6 +1903,9 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 			}
 		}
 	}
+	if this.Rank != that.Rank {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2529,6 +2534,9 @@ func (this *LaneRoom) EqualVT(that *LaneRoom) bool {
 		return false
 	}
 	if p, q := this.Load, that.Load; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Helpless != that.Helpless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4068,6 +4076,13 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rank))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Heard) > 0 {
 		for iNdEx := len(m.Heard) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Heard[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5473,6 +5488,16 @@ func (m *LaneRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Helpless {
+		i--
+		if m.Helpless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Load != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Load))
 		i--
@@ -6152,6 +6177,9 @@ func (m *NodeMeta) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Rank != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rank))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6631,6 +6659,9 @@ func (m *LaneRoom) SizeVT() (n int) {
 	}
 	if m.Load != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Load))
+	}
+	if m.Helpless {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10821,6 +10852,25 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rank", wireType)
+			}
+			m.Rank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rank |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13710,6 +13760,26 @@ func (m *LaneRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Load = &v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Helpless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Helpless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

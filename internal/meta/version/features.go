@@ -133,10 +133,20 @@ const (
 
 // The features of format 7.
 const (
+	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
+	RankedIncarnations Feature = Format7
 	// AssumedIndexes lets the scans of a census name the index that they count for.
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.
+	CheckedStandbys Feature = Format7
+	// FormerShards has a table list the shards that have been split or merged, to tell their tokens from those of lost shards.
+	FormerShards Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
+	// HelplessLanes has a lane tell its peers that it cannot catch up by refusing its own writes.
+	HelplessLanes Feature = Format7
+	// RowsAcrossEras keeps the catalog's notes of progress, retired names and a standby's tokens when an era begins.
+	RowsAcrossEras Feature = Format7
 )

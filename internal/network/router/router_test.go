@@ -347,7 +347,8 @@ func TestACrowdOfLostLeadersIsSoughtPromptlyUnlessNoneHasEverAnswered(t *testing
 		for id := range api.ShardID(2 * crowd) {
 			delta.Shards = append(delta.Shards, &api.Shard{Id: id, PreferredLeader: 1, Members: d.view.Shard(shard).Members})
 		}
-		d.view, d.policy.OutageProbeInterval = new(topology.View).Apply(delta), time.Second
+		d.view = new(topology.View).Apply(delta)
+		d.policy.OutageProbeInterval, d.policy.Budgeted = time.Second, false // as between shards
 		callAll := func() {
 			for _, s := range delta.Shards {
 				r := &request{Call: Call{Shard: s.Id, Timeout: time.Minute}, driver: d}
@@ -477,5 +478,66 @@ func TestAnOptionalCallEndsIfItsShardIsOutButNotIfThatIsSlow(t *testing.T) {
 		if out := r.err == ErrShardOut && d.now <= ClientPolicy.SlowAfter; out != want {
 			t.Errorf("with nodes of health %d it ended after %v with %v", health, d.now, r.err)
 		}
+	}
+}
+
+// Each of many clients has one call at a time for each of its shards, so none can share its probes.
+func TestLoneCallsThatWaitForLongSendFewProbes(t *testing.T) {
+	const calls = 20
+	for name, leaderless := range map[string]bool{"no leader": true, "a slow leader": false} {
+		d, tries := newDriver(t), 0
+		for range calls {
+			for r := d.start(Call{}); !r.done; d.tick() {
+				for _, s := range d.take() {
+					if tries++; leaderless {
+						d.answer(s, notLeader(0))
+					} else if s.Node != 1 {
+						d.answer(s, notLeader(1))
+					}
+				}
+			}
+		}
+		if most := map[bool]int{true: 40, false: 20}[leaderless]; tries > calls*most {
+			t.Errorf("with %s, a call made %d tries in its 5 s", name, tries/calls)
+		}
+	}
+}
+
+func TestANodeThatAsksToBeAvoidedGetsProbesOnlyIfNoOtherIsInReach(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	d.Avoid(2, func(api.ShardID) bool { return true }, d.now)
+	d.start(Call{})
+	d.expect(1, 3)
+	d.health[3] = Suspect
+	d.tick()
+	d.expect(2)
+}
+
+func TestALeaderIsLearntFromItsRefusal(t *testing.T) {
+	d := newDriver(t)
+	d.health[1] = Suspect
+	r := d.start(Call{})
+	d.expect(1, 2, 3)
+	d.Answered(&r.Call, Answer{Node: 3, Leader: 3, Err: &api.Error{Code: api.Error_OVERLOADED}}, d.now)
+	if r.err.GetCode() != api.Error_OVERLOADED {
+		t.Errorf("the call has ended: %t, with %v", r.done, r.err)
+	}
+	d.start(Call{})
+	d.expect(3)
+}
+
+func TestAWriteIsNotPutInDoubtAtANodeThatHasLongBeenSilent(t *testing.T) {
+	d := newDriver(t)
+	d.health[1], d.now = Suspect, time.Second
+	d.HealthChanged(1, d.now)
+	d.now += passSilentAfter
+	first := d.start(Call{Write: true})
+	d.answer(d.expect(2)[0], notLeader(1)) // It does lead, and only this client cannot reach it.
+	d.expect(1, 2, 3)
+	d.Abort(&first.Call, first.TimedOut())
+	d.start(Call{Write: true})
+	if next := d.take()[0]; next.Node != 1 {
+		t.Errorf("a leader that was named again is passed over for node %d", next.Node)
 	}
 }

@@ -45,6 +45,12 @@ const (
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
+	// After so many ticks in a row with next to no delay, it is far below what the lane can do. Each further one adds `growth` to the pace, up to this.
+	calmTicks, mostGrowth = 8, 0.25
+	// It is not cut while the delay falls to this part of itself from tick to tick. The queue is draining then, and is soon gone.
+	draining = 0.85
+	// It leaves lookups one part in so many of what the lane has lately carried. A part of what is offered would grow with the crowd.
+	leastShare = 10
 	// It is lifted once it is so many times what is offered.
 	ample = 1.25
 	// Between ticks, no more than so many times the quota may queue for the lane.
@@ -80,6 +86,10 @@ type Controller struct {
 	bearableAt time.Duration
 	quota      float64 // infinite while the lane keeps up
 	tickedAt   time.Duration
+	// lastDelay is that of the last tick, and grown counts the ticks in a row with next to none.
+	lastDelay time.Duration
+	grown     int
+	peers     Peers
 	// No quota is set before burstUntil, and no other burst is allowed for before nextBurst.
 	burstUntil, nextBurst time.Duration
 
@@ -88,6 +98,8 @@ type Controller struct {
 	drawn           atomic.Uint64
 	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
 	bearing atomic.Bool
+	// swamped is what Helpless reports.
+	swamped atomic.Bool
 }
 
 // New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
@@ -123,6 +135,22 @@ func (c *Controller) ExpectBurst(now time.Duration) {
 	}
 }
 
+// Peers is how things stand at the nodes that share a lane's shards.
+type Peers struct {
+	// Missing says that one is down or sick. The lane then has that one's load too, and may depend on a follower that
+	// answers in bursts. To keep its queue as short as usual it would refuse most writes, of a load that it can carry.
+	Missing bool
+	// Helpless says that most of them stay behind though they take no writes of their own. They must follow this
+	// lane's all the same, so it takes fewer. Otherwise they would refuse their lookups to make room for those.
+	Helpless bool
+}
+
+// SetPeers takes what holds for the next tick.
+func (c *Controller) SetPeers(peers Peers) { c.peers = peers }
+
+// Helpless reports whether the lane stays behind, or refuses lookups, although it refuses all writes. It may be called off the lane.
+func (c *Controller) Helpless() bool { return c.swamped.Load() }
+
 // SetRoundTrip takes the usual time of a round trip between the cluster's nodes.
 func (c *Controller) SetRoundTrip(trip time.Duration) {
 	c.shedAfter = max(c.leastShedAfter, min(shedAfterTrips*trip, mostShedAfter))
@@ -153,7 +181,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.lookups.measure(ticks)
 	c.writes.measure(ticks)
 	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
-	if c.lookups.offered >= 1 {
+	if c.lookups.offered >= 1 && !c.peers.Missing {
 		target = c.shedAfter / leeway
 	}
 	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
@@ -164,12 +192,12 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	}
 	patient := c.bears(now, delay, offered) || now < c.burstUntil
 	c.bearing.Store(patient && c.overdue >= overloadTicks)
+	shedsLookups := c.lookups.refused.Load() > 0
 	if c.familiar(offered) {
 		target = c.shedAfter * leeway
 	}
-	shedsLookups := c.lookups.refused.Load() > 0
 	lookupDelay, lookupQueue := c.shedAfter*leeway, float64(lookupsQueued)
-	if c.lookupsAreLight && !shedsLookups {
+	if c.lookupsAreLight {
 		lookupDelay, lookupQueue = max(lookupDelay, lightLookupsDelay), lightLookupsQueued
 	}
 	c.helpless += ticks
@@ -177,23 +205,45 @@ func (c *Controller) Tick(now, delay time.Duration) {
 		c.helpless = 0
 	}
 
+	c.swamped.Store(shedsLookups || c.writes.refused.Load() == whole && delay >= c.shedAfter*leeway)
 	switch {
-	case math.IsInf(c.quota, 1) && (c.overdue < overloadTicks || patient):
-	case delay < target, delay < c.shedAfter*leeway && shedsLookups:
-		c.quota += c.quota*growth + 1
-		if c.quota >= ample*offered {
-			c.quota = math.Inf(1)
-		}
-	default:
-		c.quota = min(c.quota, offered) * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+	case shedsLookups:
+		c.steer(delay, lookupDelay, offered, ticks)
+	case c.peers.Helpless:
+		delay = max(delay, 2*target)
+		c.steer(delay, target, offered, ticks)
+	case !math.IsInf(c.quota, 1), c.overdue >= overloadTicks && !patient:
+		c.steer(delay, target, offered, ticks)
 	}
+	c.lastDelay = delay
 	// The delay may be the doing of other nodes' writes, so lookups go only if it is long and lasts.
 	if c.helpless < overloadTicks && !shedsLookups {
 		c.quota = max(c.quota, c.lookups.offered)
 	}
-	c.quota = max(c.quota, c.lookups.offered/10)
+	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, fewOpen))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
+}
+
+// steer moves the quota towards that at which the delay is the target.
+func (c *Controller) steer(delay, target time.Duration, offered, ticks float64) {
+	if delay >= target {
+		c.quota, c.grown = min(c.quota, offered), 0
+		if c.writes.refused.Load() == whole { // Or they would be let in again whenever the lookups ebb for a tick.
+			c.quota = min(c.quota, c.lookups.offered)
+		}
+		if float64(delay) > draining*float64(c.lastDelay) {
+			c.quota *= math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+		}
+		return
+	}
+	if c.grown++; delay >= target/leeway {
+		c.grown = 0
+	}
+	c.quota += c.quota*min(growth*float64(max(c.grown-calmTicks, 1)), mostGrowth) + 1
+	if c.quota >= ample*offered {
+		c.quota, c.grown = math.Inf(1), 0
+	}
 }
 
 func (c *Controller) familiar(offered float64) bool { return offered < familiarFactor*c.carried }

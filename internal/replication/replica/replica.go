@@ -45,6 +45,8 @@ type replica struct {
 
 	term      *term // nil unless it leads
 	published published
+	// needed is what publishNeeded has last published.
+	needed bool
 	parts
 	rejoining
 	rest
@@ -126,6 +128,7 @@ func (r *replica) close() {
 	r.publishTerm()
 	r.endTerm()
 	r.dismissAll()
+	r.setLeader(0)
 	r.incoming.Abandon()
 	if r.lender != nil {
 		r.lender.Close()

@@ -14,13 +14,18 @@ import (
 type Terms struct {
 	mu        sync.Mutex
 	byReplica map[api.ReplicaID]*published
+	// leaders has the node that each shard's replica takes for its leader. It is only a hint.
+	leaders map[api.ShardID]api.NodeID
 	// ofCatalog is the node's last replica of the catalog that has published anything.
 	ofCatalog api.ReplicaID
+	// needed has the shards in which every majority has this node's replica: see needed.go.
+	needed map[api.ShardID]struct{}
 }
 
 // published belongs to one replica, and is guarded by the lock of its Terms.
 type published struct {
 	term, vectorHash uint64
+	shard            api.ShardID
 }
 
 // Answer turns a round's question into the answer of some run of a node, and reports whether it has one.
@@ -64,7 +69,40 @@ func (ts *Terms) AnswerInPlace(e *wire.Envelope) bool {
 	return true
 }
 
+// Leader returns the node that leads a shard as far as this one knows, or 0.
+func (ts *Terms) Leader(id api.ShardID) api.NodeID {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.leaders[id]
+}
+
+// setLeader takes 0 if none is known.
+func (r *replica) setLeader(id api.ReplicaID) {
+	ts := r.set.Terms
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if r.leader = id; id == 0 {
+		delete(ts.leaders, r.shard)
+		return
+	}
+	if ts.leaders == nil {
+		ts.leaders = map[api.ShardID]api.NodeID{}
+	}
+	ts.leaders[r.shard] = r.nodeOf(id)
+}
+
+// ShardOf returns the shard of a replica that takes part in Raft, or else 0.
+func (ts *Terms) ShardOf(id api.ReplicaID) api.ShardID {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if p := ts.byReplica[id]; p != nil {
+		return p.shard
+	}
+	return 0
+}
+
 func (r *replica) publishTerm() {
+	r.publishNeeded()
 	ts := r.set.Terms
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -76,7 +114,7 @@ func (r *replica) publishTerm() {
 		ts.byReplica = map[api.ReplicaID]*published{}
 	}
 	r.published.term, _, _ = r.log.HardState()
-	r.published.vectorHash = r.rejoin.Hash()
+	r.published.vectorHash, r.published.shard = r.rejoin.Hash(), r.shard
 	if ts.byReplica[r.id] = &r.published; r.shard == api.CatalogShard {
 		ts.ofCatalog = r.id
 	}

@@ -97,7 +97,8 @@
 //	fill.go          applying what it has pulled
 //	earlyreads.go    answering reads while a merge waits for some other parent
 //	heirs.go         telling whether other shards have all of a replica's writes
-//	ancestors.go     judging the tokens of the shards that this one came from
+//	ancestors.go     which writes it has of the shards that it came from
+//	tokens.go        refusing the tokens of lost writes
 //
 // Change feeds and backups:
 //
@@ -110,6 +111,7 @@
 // After a loss:
 //
 //	timelines.go     telling this shard's changes from any that it has lost
+//	standby.go       a standby's shard that may have lost its follower's writes
 //	eras.go          keeping the versions and tokens of lost changes from passing for others
 //	reconcile.go     holding answers back while an index may still have lost changes
 //	pendingvalues.go     what a stalled shard tells an unconfirmed unique index

@@ -15,3 +15,5 @@ To refuse every instance of a class was simpler, but breaks the many programs wh
 A `#private` field beside public ones, without a getter, cannot be seen and is still left out.
 
 **Tests.** `clients/typescript/tests/arguments.test.ts`, which tries each call.
+
+**The fix's own bug.** A review found that the encoded copy of `null` is an object, and so true. `request_id: null` then sent a write without an id, and `cursor: null` dropped `after`. A null now stays itself.

@@ -64,9 +64,9 @@ count = 1600
 sum 200 = 1000
 `
 
-// awkward is record -1. Each client copies it through its own values.
-const awkward = `{"id": -1, "numbers": [9007199254740993, -0.1, 1e21, 0.12345678901234567890123456789, 123456789012345678901234567890],
-	"text": "\u0000 \"é😀", "bytes": {"$bytes": "AP8="}, "sets": [{"$set": ["a", "b"]}, {"$set": [1]}], "empty": [{}, [], "", null], "version": {"record": true}}`
+// awkward has the fields of record -1. Each client copies it through its own values.
+const awkward = `"id": -1, "numbers": [9007199254740993, -0.1, 1e21, 0.12345678901234567890123456789, 123456789012345678901234567890],
+	"text": "\u0000 \"é😀", "bytes": {"$bytes": "AP8="}, "sets": [{"$set": ["a", "b"]}, {"$set": [1]}], "empty": [{}, [], "", null], "version": {"record": true}`
 
 // A third of it is lost at a frozen node.
 const sharedTimeout = 45 * time.Second
@@ -103,7 +103,11 @@ func TestAllClientsAnswerAlike(t *testing.T) {
 		var calls sync.WaitGroup
 		for name, ask := range callers {
 			calls.Go(func() {
-				if got := ask(call); got != want {
+				got := ask(call)
+				for began := time.Now(); got == "overloaded" && time.Since(began) < time.Minute; got = ask(call) {
+					time.Sleep(100 * time.Millisecond) // A busy machine may refuse any call.
+				}
+				if got != want {
 					t.Errorf("%s: %s gets %q, and not %q", name, call, got, want)
 				}
 			})
@@ -113,7 +117,7 @@ func TestAllClientsAnswerAlike(t *testing.T) {
 	for table := range callers {
 		var copied record.Doc
 		r.must(r.client.Table(table).Get(t.Context(), key(-2), &copied))
-		if !record.Equal(record.Map(copied.With("id", record.Int(-1))), record.Map(original)) {
+		if !record.Equal(record.Map(record.Update(copied, key(-1), nil)), record.Map(original)) {
 			t.Errorf("%s has copied the record as %v", table, copied)
 		}
 	}
@@ -209,7 +213,7 @@ func callByGo(ctx context.Context, session *client.Session, name string, words [
 	case "copy":
 		var doc record.Doc
 		if _, err = table.Get(ctx, key(n), &doc); err == nil {
-			_, err = table.Put(ctx, doc.With("id", record.Int(other)))
+			_, err = table.Put(ctx, record.Update(doc, key(other), nil))
 		}
 	case "load":
 		var puts []client.Write

@@ -42,7 +42,8 @@ export interface Pending {
 export function pendingOf(write: Write): Pending {
   const [first, ...others] = Object.entries(write);
   if (!first || others.length > 0) throw new TypeError("a write has one of put, update and delete");
-  const { request_id: id, retry, ...body } = guarded(first[1]);
+  const { request_id, retry, ...body } = guarded(first[1]);
+  const id = request_id || undefined;
   return { op: first[0], body, size: encode(body).length, id, hasOwnId: Boolean(id), retry: Boolean(retry), draws: 1 };
 }
 

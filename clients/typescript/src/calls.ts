@@ -30,7 +30,8 @@ export function given(options: object, more?: object): Body {
   const on = Object.entries({ ...whole(options), ...more }).filter(
     ([, value]) => value !== undefined && value !== false,
   );
-  return Object.fromEntries(on.map(([name, v]) => [name, typeof v === "object" ? new Encoded(encode(v)) : v]));
+  // A null stays itself, since callers test a cursor or a request id for its truth.
+  return Object.fromEntries(on.map(([name, v]) => [name, v && typeof v === "object" ? new Encoded(encode(v)) : v]));
 }
 
 /** Is given for the body of a write. */

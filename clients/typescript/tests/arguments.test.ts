@@ -99,3 +99,18 @@ test("values of another realm are stored as ours are", async (t) => {
     none: {},
   });
 });
+
+test("a request id or a cursor that is null or empty is none", async (t) => {
+  const [db, heard] = await spy(t);
+  const table = db.table("t");
+  for (const none of [null, ""] as any[]) {
+    const identity = { request_id: none, retry: none };
+    await table.put({ id: 1 }, identity);
+    await db.transact([{ table: "t", put: { record: {} } }], identity);
+    await table.writeAll([{ put: { record: {}, ...identity } }]);
+    await table.query({ id: 1 }, { cursor: none, after: { n: 3 } });
+    const [put, transaction, batch, query] = heard.splice(0);
+    for (const write of [put, transaction, batch.writes[0].put]) assert.match(write.request_id, /^[-0-9a-f]{36}$/);
+    assert.deepEqual(query.after, { n: 3 });
+  }
+});

@@ -1223,7 +1223,10 @@ type TransactRequest struct {
 	TriedOnlyHere bool `protobuf:"varint,8,opt,name=tried_only_here,json=triedOnlyHere,proto3" json:"tried_only_here,omitempty"`
 	// For a stamped transaction whose id stands for a ClientRequestToken of DynamoDB. Unless this is 0, it is the same in all
 	// the tries of one call, and another call may use the id again after ten minutes. From format 7 on.
-	TokenCall     uint64 `protobuf:"fixed64,9,opt,name=token_call,json=tokenCall,proto3" json:"token_call,omitempty"`
+	TokenCall uint64 `protobuf:"fixed64,9,opt,name=token_call,json=tokenCall,proto3" json:"token_call,omitempty"`
+	// So many of the last writes are checks that only keep the request id's result at a further key. A retry may have others,
+	// or none. From format 7 on.
+	TokenHolders  uint32 `protobuf:"varint,10,opt,name=token_holders,json=tokenHolders,proto3" json:"token_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1320,13 @@ func (x *TransactRequest) GetTriedOnlyHere() bool {
 func (x *TransactRequest) GetTokenCall() uint64 {
 	if x != nil {
 		return x.TokenCall
+	}
+	return 0
+}
+
+func (x *TransactRequest) GetTokenHolders() uint32 {
+	if x != nil {
+		return x.TokenHolders
 	}
 	return 0
 }
@@ -3481,7 +3491,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xbf\x02\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xe4\x02\n" +
 	"\x0fTransactRequest\x123\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x1d\n" +
 	"\n" +
@@ -3495,7 +3505,9 @@ const file_api_data_proto_rawDesc = "" +
 	"invocation\x12&\n" +
 	"\x0ftried_only_here\x18\b \x01(\bR\rtriedOnlyHere\x12\x1d\n" +
 	"\n" +
-	"token_call\x18\t \x01(\x06R\ttokenCall\"\xf1\x01\n" +
+	"token_call\x18\t \x01(\x06R\ttokenCall\x12#\n" +
+	"\rtoken_holders\x18\n" +
+	" \x01(\rR\ftokenHolders\"\xf1\x01\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
 	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x1c\n" +

@@ -375,6 +375,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r.Invocation = m.Invocation
 	r.TriedOnlyHere = m.TriedOnlyHere
 	r.TokenCall = m.TokenCall
+	r.TokenHolders = m.TokenHolders
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -1566,6 +1567,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 		return false
 	}
 	if this.TokenCall != that.TokenCall {
+		return false
+	}
+	if this.TokenHolders != that.TokenHolders {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3462,6 +3466,11 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenHolders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenHolders))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.TokenCall != 0 {
 		i -= 8
@@ -5880,6 +5889,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 	}
 	if m.TokenCall != 0 {
 		n += 9
+	}
+	if m.TokenHolders != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenHolders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8965,6 +8977,25 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TokenCall = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenHolders", wireType)
+			}
+			m.TokenHolders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenHolders |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package dynamodb_test
 
 import (
+	"errors"
 	"net/http"
 	"os/exec"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (r *rig) failedBatch(t *testing.T) {
@@ -95,6 +97,37 @@ func (r *rig) guessedToken(t *testing.T) {
 	call.TransactItems = check
 	must(r.TransactWriteItems(t.Context(), call, neighbour))
 	must(r.TransactWriteItems(t.Context(), call))
+}
+
+func (r *rig) tokenForOtherItems(t *testing.T) {
+	must(r.CreateTable(t.Context(), plainTable("elsewhere")))
+	put := func(token, table, pk string) error {
+		_, err := r.TransactWriteItems(t.Context(), &dynamodb.TransactWriteItemsInput{
+			ClientRequestToken: &token, ReturnConsumedCapacity: types.ReturnConsumedCapacityTotal,
+			TransactItems: []types.TransactWriteItem{{Put: &types.Put{TableName: &table, Item: item{"pk": s(pk), "sk": n(0)}}}},
+		})
+		return err
+	}
+	const named, random = "order-2", "0b6f3c1e-52d7-4a90-8c34-7e1d9f2a6b58"
+	for _, token := range []string{named, named, random} {
+		if err := put(token, "shop", "first"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantCode(t, put(named, "shop", "second"), "IdempotentParameterMismatchException")
+	if must(r.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: new("shop"), Key: item{"pk": s("second"), "sk": n(0)}})).Item != nil {
+		t.Error("the refused call has been made")
+	}
+
+	taken := func(err error) error {
+		if err == nil {
+			return errors.New("the call is made")
+		}
+		wantCode(t, err, "IdempotentParameterMismatchException")
+		return nil
+	}
+	xfail.Known(t, "a random token for other items", taken(put(random, "shop", "second")))
+	xfail.Known(t, "a token for another table", taken(put(named, "elsewhere", "second")))
 }
 
 func (r *rig) lateStream(t *testing.T) {

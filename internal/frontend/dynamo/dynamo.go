@@ -177,7 +177,8 @@ type call struct {
 	writes  bool
 	// requestID is for the call's writes, if it has any.
 	requestID []byte
-	// tokenCall is as in api.TransactRequest.
+	// token is the call's ClientRequestToken, and tokenCall is as in api.TransactRequest.
+	token     string
 	tokenCall uint64
 	// repeats says that an earlier try may have been made. excused says that a check has been waived for that (retries.go).
 	repeats, excused bool

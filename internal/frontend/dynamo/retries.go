@@ -54,7 +54,7 @@ func stampAs(invocation [16]byte, r *http.Request, now time.Time, retention time
 
 // stampByToken has a ClientRequestToken stand for the call, so that the application's own retries are known too.
 func (c *call) stampByToken(token string) (err error) {
-	c.repeats, c.tokenCall = !c.excused, callOf(c.request)
+	c.repeats, c.token, c.tokenCall = !c.excused, token, callOf(c.request)
 	digest, now := sha256.Sum256([]byte(token)), c.backend.ClusterTime()
 	c.requestID = schema.StampRequestID(now, [16]byte(digest[:])).Bytes()
 	if _, unsigned := sigv4.SignedAt(c.request); unsigned == nil {

@@ -175,7 +175,9 @@ func (x *transaction) failure(err error) error {
 		return except("IdempotentParameterMismatchException", "The ClientRequestToken has been used for another request")
 	default:
 		for _, e := range append([]*api.Error{refusal}, refusal.Others...) {
-			x.blame(int(e.GetItem()), e)
+			if item := int(e.GetItem()); item < len(x.reasons) { // Any further part only holds the token.
+				x.blame(item, e)
+			}
 		}
 	}
 	return first(x.cancellation(), err)
@@ -224,6 +226,7 @@ func (x *transaction) commit(parts []*api.WriteRequest, r metered, metrics colle
 	if x.requestID != nil {
 		req.RequestId, req.Stamped, req.Retry = x.requestID, true, IsRetry(x.request)
 		req.Invocation, req.TokenCall = x.firstInvocation(), x.tokenCall
+		x.addTokenHolders(req)
 	}
 	reply, err := x.backend.Transact(x.ctx, req)
 	if refusal := asError(err); refusal != nil && req.Invocation != 0 && slices.ContainsFunc(refusal.WithOthers(), (*api.Error).GetCut) {

@@ -34,8 +34,8 @@ const maxSpareSpelling = 16 << 10
 
 // TransactionDigest returns that of a checked transaction, which differs from that of any single write.
 func TransactionDigest(req *api.TransactRequest) Digest {
-	s := spelling(nil).number(uint64(len(req.Writes)))
-	for _, w := range req.Writes {
+	s := spelling(nil).number(uint64(len(ownWrites(req))))
+	for _, w := range ownWrites(req) {
 		part := DigestOf(w)
 		s = s.text(w.Table).bytes(part[:])
 	}

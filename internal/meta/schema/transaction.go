@@ -93,10 +93,19 @@ func checkWhole(req *api.TransactRequest) *api.Error {
 	if err := checkRequestID(req.RequestId, req.Retry); err != nil {
 		return asRefusal(err)
 	}
+	if holders := req.Writes[len(ownWrites(req)):]; len(holders) != int(req.TokenHolders) ||
+		slices.ContainsFunc(holders, func(w *api.WriteRequest) bool { return w.GetOp() != api.WriteRequest_CHECK }) {
+		return api.Errorf(api.Error_INVALID, "token_holders may count only checks at the end of the transaction")
+	}
 	if len(req.ProtoReflect().GetUnknown()) > 0 {
 		return api.Errorf(api.Error_INVALID, "the transaction asks for something that this version of Ledgerline does not know")
 	}
 	return nil
+}
+
+// ownWrites returns the parts by which a transaction is told from another under the same request id.
+func ownWrites(req *api.TransactRequest) []*api.WriteRequest {
+	return req.Writes[:max(len(req.Writes)-int(req.TokenHolders), 0)]
 }
 
 func keyTwice(earlier int) *api.Error {
@@ -196,8 +205,8 @@ func asRefusal(err error) *api.Error {
 
 // TransactionFingerprint is Fingerprint for a checked transaction. It differs from that of any single write.
 func TransactionFingerprint(req *api.TransactRequest) uint64 {
-	sum := uint64(len(req.Writes))
-	for _, w := range req.Writes {
+	sum := uint64(len(ownWrites(req)))
+	for _, w := range ownWrites(req) {
 		sum = chain(chain(sum, xxhash.Sum64String(w.Table)), Fingerprint(w))
 	}
 	return sum

@@ -56,7 +56,7 @@ var guards = map[reflect.Type]*Guard{
 	of[api.TransactGetRequest](): {Rate: CallPerPart, Audit: Unaudited, Plain: "gets"},
 	of[api.TransactRequest](): {
 		Rate: CallPerPart, Audit: Unaudited,
-		Plain: "writes request_id retry stamped may_move max_reply_bytes invocation token_call tried_only_here",
+		Plain: "writes request_id retry stamped may_move max_reply_bytes invocation token_call token_holders tried_only_here",
 	},
 
 	// Only in the native protocol, where a request's table is that of its shard.

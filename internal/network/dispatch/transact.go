@@ -57,7 +57,7 @@ func (d *Dispatcher) transact(
 			sent.MaxReplyBytes, sent.Invocation = req.MaxReplyBytes, req.Invocation
 		}
 		if places == nil && version.Has(view.Format, version.ReusedTokens) {
-			sent.TokenCall = req.TokenCall
+			sent.TokenCall, sent.TokenHolders = req.TokenCall, req.TokenHolders
 		}
 		if places = found; home < 0 {
 			var busy bool

@@ -93,3 +93,19 @@ func TestARepeatThatTheClocksCannotPlaceIsRefused(t *testing.T) {
 	s.sendUnderToken(3, true, "ann", "bob").succeeds()
 	s.expectCount("ann", 2)
 }
+
+// The first try came before the upgrade, or was made by the cluster that a standby has followed.
+func TestARetryMayHaveATokenHolderThatItsFirstTryLacked(t *testing.T) {
+	s := begin(t)
+	s.Run(time.Second)
+	s.sendUnderToken(1, false, "ann").succeeds()
+	retry := s.underToken(1, true, "ann")
+	whole := retry.GetTransact()
+	holder := &api.WriteRequest{Table: s.table.Name, Op: api.WriteRequest_CHECK, Key: keyOf("bob"), IfAbsent: true}
+	whole.Writes, whole.TokenHolders = append(whole.Writes, holder), 1
+	s.submit(s.home("bob"), retry.CloneVT()).succeeds()
+	s.expectCount("ann", 1)
+	for _, whole.TokenHolders = range []uint32{2, 3} {
+		s.submit(s.home("bob"), retry.CloneVT()).gets(api.Error_INVALID)
+	}
+}

@@ -12,4 +12,4 @@ waits for the others on its shard.
 
 **Cost.** One more call for each parent's position. After that the shard's rows are read once, and not once for each.
 
-**Test.** `TestACursorFromBeforeAMergeGetsEachLaterTransactionInOnePage`.
+**Test.** `TestACursorFromBeforeAMergeGetsEachLaterTransactionInOnePage`, `TestAWatchGetsTheLaterCommitsOfEachNewShardWhole`.

@@ -13,7 +13,7 @@ the cache had been right by luck.
 - First one line: no head was kept before the build had ended. Then floors and kept heads were deleted.
 - `Machine.mutate` is the only code that changes an entry, and is told by which way each mutation came. Unless it is a feed's and is stored as it came, the leader's cache is emptied.
   That also covers a change which the cache has taken and the state then drops, since a chunk had overtaken it. A repair travels in a feed. A snapshot makes a new state, on a replica that does not lead. An index shard takes no loads.
-- The simulation compares all that an index leader has cached with what it has stored, at every tick. `index verify` does so for each value that it meets, and for 32 cached values at random in each step,
+- The simulation compares all that an index leader has cached with what it has stored, at every tick, or less often if that is over 64 values: at every tick it took two thirds of one test's time. `index verify` does so for each value that it meets, and for 32 cached values at random in each step,
   since a value may have rows only in the cache. Both cover a unique index's owners too. `index verify` sees only leaders, and an audit of the whole cache in one step would hold up the lane.
 
 **Cost.** One comparison for each mutation. A step of `index verify` reads the cached rows of its values once more.

@@ -28,3 +28,6 @@ The first three rows have the default mix, since our script failed to pass anoth
 
 **The likeliest cause,** which is a guess. That last rule rests on stored results. A hand-over makes clients retry. Without results, a change of email can commit, and its retry be refused or applied again later. The oracle then expects the wrong email.
 Our runs without results gave wrong answers, but no wrong login. So the lead is unexplained rather than refuted.
+
+**Since then.** The leaders' leases that we read are gone, and that build with them. An outside test of 0.2.0 made 426,000 logins beside 213,000 races for an email, through 28 faults and 23 reshardings, and none was wrong.
+The only wrong logins that have been shown since take [a pause of two machines with their clocks](../indexes/third-clock.md), which that run did not have. So the lead stays unexplained, and there is nothing left to run it on.

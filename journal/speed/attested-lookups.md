@@ -93,3 +93,9 @@ A minute of `chaos` with freezes, cuts, deposed leaders and stopped clocks broke
 
 **A bug that a test found before it was released.** We took a feed's `revealed` to say which closes are no longer hidden. It speaks only of those that are hidden for *another* shard's sake, so a deposed leader showed a close too early.
 The model could not see that, and 30 schedules had not. `TestADeposedLeaderShowsNoHiddenCloseUnderAProviso` did.
+
+## What the model left out
+
+- **An election beside a pause.** `proviso -DPAUSE -DELECTION` now holds, with a lease of one tick and 8.5 million states. With the usual two ticks we stopped it at 43 million.
+- **Unique lookups,** by reading. Under a proviso a lookup reads only the logged state, which every later leader has. The one way to a change that is not yet logged, `lookUpSuccessor`, always takes a barrier.
+- **Spread values,** by reading. Only the first bucket is offered a proviso, and it is held to the same doubt as any page. The other buckets pass their own barriers.

@@ -94,6 +94,8 @@ type watched struct {
 	stray bool
 	// barrierAt is when a barrier last passed.
 	barrierAt time.Duration
+	// ticksToAudit counts down to the next audit of its leader's cache.
+	ticksToAudit int
 }
 
 func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
@@ -342,16 +344,22 @@ type watchedLeader struct {
 	calls openCalls
 }
 
+// valuesPerTick bounds what the audits of a large cache cost, by spacing them.
+const valuesPerTick = 32
+
 // Tick holds all that an index's leader has cached to what it has stored, whether or not anybody asks for it.
 func (l watchedLeader) Tick() {
 	l.Leader.Tick()
 	type auditor interface {
-		AuditCache(values [][]byte, others int) (wrong [][]byte)
+		AuditCache(values [][]byte, others int) (audited int, wrong [][]byte)
 	}
-	if index, is := l.Leader.(auditor); is {
-		if wrong := index.AuditCache(nil, math.MaxInt); len(wrong) > 0 {
-			l.process.fail("shard %d has cached other rows than it has stored, of value %x", l.id, wrong[0])
-		}
+	index, is := l.Leader.(auditor)
+	if l.ticksToAudit--; !is || l.ticksToAudit > 0 {
+		return
+	}
+	audited, wrong := index.AuditCache(nil, math.MaxInt)
+	if l.ticksToAudit = audited / valuesPerTick; len(wrong) > 0 {
+		l.process.fail("shard %d has cached other rows than it has stored, of value %x", l.id, wrong[0])
 	}
 }
 

@@ -13,10 +13,10 @@ type cached interface {
 }
 
 // AuditCache compares what is cached with what is stored, for some values and for up to so many others that are cached.
-// It returns those that differed, which are no longer cached. The simulation calls it too.
-func (l *leader) AuditCache(values [][]byte, others int) (wrong [][]byte) {
+// It returns how many those were, and the ones that differed, which are no longer cached. The simulation calls it too.
+func (l *leader) AuditCache(values [][]byte, others int) (audited int, wrong [][]byte) {
 	if !l.started() {
-		return nil
+		return 0, nil
 	}
 	var c cached = l.ingest.Cache()
 	if l.state.Unique() {
@@ -29,5 +29,6 @@ func (l *leader) AuditCache(values [][]byte, others int) (wrong [][]byte) {
 		values = append(values, value)
 	}
 	slices.SortFunc(values, bytes.Compare)
-	return slices.DeleteFunc(slices.CompactFunc(values, bytes.Equal), c.AuditCached)
+	values = slices.CompactFunc(values, bytes.Equal)
+	return len(values), slices.DeleteFunc(values, c.AuditCached)
 }

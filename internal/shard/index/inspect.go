@@ -44,7 +44,7 @@ func (l *leader) inspected(ask *wire.Inspect) *wire.InspectReply {
 	for _, e := range reply.Entries {
 		values = append(values, l.state.Schema.ValueOf(e.Key))
 	}
-	wrong := l.AuditCache(values, inspectOthers)
+	_, wrong := l.AuditCache(values, inspectOthers)
 	if len(wrong) > 0 {
 		l.term.Log().Error("the cached rows of some values differed from the stored ones, and have been dropped", "values", len(wrong))
 	}

@@ -143,6 +143,8 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// EarlierCalls tells a backup which stamped writes came before it, so that a promoted standby refuses only their repeats.
+	EarlierCalls Feature = Format7
 	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
 	FeedStarts Feature = Format7
 	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.

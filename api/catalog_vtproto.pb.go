@@ -334,6 +334,7 @@ func (m *Table) CloneVT() *Table {
 	r.ExtendsLeases = m.ExtendsLeases
 	r.Standby = m.Standby.CloneVT()
 	r.PromotedCutMs = m.PromotedCutMs
+	r.HasLostAnIndex = m.HasLostAnIndex
 	if rhs := m.Key; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -482,6 +483,7 @@ func (m *Following) CloneVT() *Following {
 	r.WholeInEra = m.WholeInEra
 	r.ChecksEras = m.ChecksEras
 	r.Shards = m.Shards
+	r.CallOffs = m.CallOffs
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([]*ReachedCut, len(rhs))
 		for k, v := range rhs {
@@ -655,6 +657,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.Follower = m.Follower
 	r.FollowedTable = m.FollowedTable
 	r.LastStampMs = m.LastStampMs
+	r.WithoutReceipts = m.WithoutReceipts.CloneVT()
 	if rhs := m.Replaces; rhs != nil {
 		tmpContainer := make([]TableID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -839,6 +842,7 @@ func (m *Index) CloneVT() *Index {
 	r.NormalizedLater = m.NormalizedLater
 	r.Strict = m.Strict
 	r.Mistyped = m.Mistyped.CloneVT()
+	r.FirstBuild = m.FirstBuild
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*Range, len(rhs))
 		for k, v := range rhs {
@@ -1869,6 +1873,9 @@ func (this *Table) EqualVT(that *Table) bool {
 	if !this.TakenCalls.EqualVT(that.TakenCalls) {
 		return false
 	}
+	if this.HasLostAnIndex != that.HasLostAnIndex {
+		return false
+	}
 	if this.ExtendsLeases != that.ExtendsLeases {
 		return false
 	}
@@ -1995,6 +2002,9 @@ func (this *Following) EqualVT(that *Following) bool {
 		return false
 	}
 	if this.Shards != that.Shards {
+		return false
+	}
+	if this.CallOffs != that.CallOffs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2224,6 +2234,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if this.LastStampMs != that.LastStampMs {
+		return false
+	}
+	if !this.WithoutReceipts.EqualVT(that.WithoutReceipts) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2626,6 +2639,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if !this.Mistyped.EqualVT(that.Mistyped) {
+		return false
+	}
+	if this.FirstBuild != that.FirstBuild {
 		return false
 	}
 	if this.WithTable != that.WithTable {
@@ -3890,6 +3906,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.HasLostAnIndex {
+		i--
+		if m.HasLostAnIndex {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.TakenCalls != nil {
 		size, err := m.TakenCalls.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4416,6 +4444,11 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallOffs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallOffs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Shards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
 		i--
@@ -4871,6 +4904,16 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithoutReceipts != nil {
+		size, err := m.WithoutReceipts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.LastStampMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStampMs))
@@ -5373,6 +5416,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.FirstBuild != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBuild))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Mistyped != nil {
 		size, err := m.Mistyped.MarshalToSizedBufferVT(dAtA[:i])
@@ -6788,6 +6838,9 @@ func (m *Table) SizeVT() (n int) {
 		l = m.TakenCalls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasLostAnIndex {
+		n += 3
+	}
 	if m.ExtendsLeases {
 		n += 3
 	}
@@ -6885,6 +6938,9 @@ func (m *Following) SizeVT() (n int) {
 	}
 	if m.Shards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
+	}
+	if m.CallOffs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallOffs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7055,6 +7111,10 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.LastStampMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStampMs))
+	}
+	if m.WithoutReceipts != nil {
+		l = m.WithoutReceipts.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7317,6 +7377,9 @@ func (m *Index) SizeVT() (n int) {
 	if m.Mistyped != nil {
 		l = m.Mistyped.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstBuild != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstBuild))
 	}
 	if m.WithTable {
 		n += 3
@@ -10757,6 +10820,26 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 117:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostAnIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostAnIndex = bool(v != 0)
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtendsLeases", wireType)
@@ -11378,6 +11461,25 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Shards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallOffs", wireType)
+			}
+			m.CallOffs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallOffs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12407,6 +12509,42 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutReceipts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WithoutReceipts == nil {
+				m.WithoutReceipts = &TakenCalls{}
+			}
+			if err := m.WithoutReceipts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14049,6 +14187,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBuild", wireType)
+			}
+			m.FirstBuild = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstBuild |= BuildID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 116:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithTable", wireType)

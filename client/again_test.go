@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 func TestDroppedTablesDoNotWeighOnASession(t *testing.T) {
@@ -58,6 +59,9 @@ func TestAReadWithoutACursorFindsATableThatWasMadeAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFake(t)
+			if name == "consistent" {
+				f.catalog.Format = version.Format6
+			}
 			// Only the new table's shards refuse for good, so that error shows that the read has reached them.
 			f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
 				if req.Shard >= 8 {

@@ -62,7 +62,7 @@ init {
        assert(ticketIsLast && !asked && !wentOn[0] && !wentOn[1] && !wentOn[2]);
        wentOn[m] = true
 
-    /* A claim times out before any witness has heard it. */
+    /* A claim times out before any witness has heard it. The node or the catalog then tells them, here at once. */
     :: !(grants[0] | grants[1] | grants[2]) -> asked = true;
 #ifndef NO_VOIDING
        for (w : 0 .. W - 1) { holds[w] = false }

@@ -115,6 +115,9 @@ func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error)
 	if err := p.refuseIfCopied(b); err != nil {
 		return nil, err
 	}
+	if b.ShutOut != nil {
+		defer b.ShutOut(lost.Nodes)()
+	}
 	if err := p.checkUnheard(b, lost); err != nil {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func keepWatch(ctx context.Context, clock func() time.Duration, watch time.Durat
 	return cmp.Or(err, probed.check(false))
 }
 
-// checkUnheard refuses a give-up if this node has lately had a heartbeat from a lost one. That has then run between two
+// checkUnheard refuses a give-up if this node has lately had a frame from a lost one. That has then run between two
 // probes or after the last, and may have taken writes. Nor would it return with an absence.
 func (s *Server) checkUnheard(b *Backend, lost *wire.Lost) *api.Error {
 	for _, node := range lost.Nodes {

@@ -1635,7 +1635,9 @@ type NodeMeta struct {
 	// How far its partners had got, from data format 6 on.
 	Heard []*HeardStamp `protobuf:"bytes,410,rep,name=heard,proto3" json:"heard,omitempty"`
 	// Orders the node's incarnations, if this one began at data format 7 or later (package rollback).
-	Rank          uint64 `protobuf:"varint,411,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank uint64 `protobuf:"varint,411,opt,name=rank,proto3" json:"rank,omitempty"`
+	// Those of tickets that it has gone on without, and whose witnesses have yet to hear of that. From data format 7 on.
+	Unspent       []*Receipt `protobuf:"bytes,412,rep,name=unspent,proto3" json:"unspent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *NodeMeta) GetRank() uint64 {
 		return x.Rank
 	}
 	return 0
+}
+
+func (x *NodeMeta) GetUnspent() []*Receipt {
+	if x != nil {
+		return x.Unspent
+	}
+	return nil
 }
 
 // HeardStamp is the highest stamp that a node has had from another (package rollback).
@@ -3215,7 +3224,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xd9\x04\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\x8e\x05\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3235,7 +3244,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\rplanned_stops\x18\xbb\x01 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\fplannedStops\x122\n" +
 	"\x05heard\x18\x9a\x03 \x03(\v2\x1b.ledgerline.wire.HeardStampR\x05heard\x12\x13\n" +
-	"\x04rank\x18\x9b\x03 \x01(\x04R\x04rank\"X\n" +
+	"\x04rank\x18\x9b\x03 \x01(\x04R\x04rank\x123\n" +
+	"\aunspent\x18\x9c\x03 \x03(\v2\x18.ledgerline.wire.ReceiptR\aunspent\"X\n" +
 	"\n" +
 	"HeardStamp\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\rB\n" +
@@ -3441,33 +3451,34 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	18, // 27: ledgerline.wire.NodeMeta.ticket:type_name -> ledgerline.wire.Ticket
 	20, // 28: ledgerline.wire.NodeMeta.escrows:type_name -> ledgerline.wire.Escrow
 	17, // 29: ledgerline.wire.NodeMeta.heard:type_name -> ledgerline.wire.HeardStamp
-	19, // 30: ledgerline.wire.Ticket.receipts:type_name -> ledgerline.wire.Receipt
-	0,  // 31: ledgerline.wire.EscrowStep.kind:type_name -> ledgerline.wire.EscrowStep.Kind
-	20, // 32: ledgerline.wire.EscrowStep.escrow:type_name -> ledgerline.wire.Escrow
-	22, // 33: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	34, // 34: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	8,  // 35: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
-	22, // 36: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	13, // 37: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	13, // 38: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
-	8,  // 39: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	34, // 40: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
-	22, // 41: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	6,  // 42: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	10, // 43: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	13, // 44: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	34, // 45: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	13, // 46: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	13, // 47: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	8,  // 48: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	27, // 49: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	35, // 50: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	30, // 51: ledgerline.wire.PeerHeartbeat.lanes:type_name -> ledgerline.wire.LaneRoom
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	19, // 30: ledgerline.wire.NodeMeta.unspent:type_name -> ledgerline.wire.Receipt
+	19, // 31: ledgerline.wire.Ticket.receipts:type_name -> ledgerline.wire.Receipt
+	0,  // 32: ledgerline.wire.EscrowStep.kind:type_name -> ledgerline.wire.EscrowStep.Kind
+	20, // 33: ledgerline.wire.EscrowStep.escrow:type_name -> ledgerline.wire.Escrow
+	22, // 34: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	34, // 35: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	8,  // 36: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	22, // 37: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 38: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	13, // 39: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
+	8,  // 40: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	34, // 41: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	22, // 42: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	6,  // 43: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	10, // 44: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	13, // 45: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	34, // 46: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	13, // 47: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	13, // 48: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	8,  // 49: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	27, // 50: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	35, // 51: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	30, // 52: ledgerline.wire.PeerHeartbeat.lanes:type_name -> ledgerline.wire.LaneRoom
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -568,6 +568,13 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 		}
 		r.Heard = tmpContainer
 	}
+	if rhs := m.Unspent; rhs != nil {
+		tmpContainer := make([]*Receipt, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Unspent = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1905,6 +1912,23 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 	}
 	if this.Rank != that.Rank {
 		return false
+	}
+	if len(this.Unspent) != len(that.Unspent) {
+		return false
+	}
+	for i, vx := range this.Unspent {
+		vy := that.Unspent[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Receipt{}
+			}
+			if q == nil {
+				q = &Receipt{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4076,6 +4100,20 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unspent) > 0 {
+		for iNdEx := len(m.Unspent) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Unspent[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x19
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.Rank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rank))
 		i--
@@ -6179,6 +6217,12 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.Rank != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rank))
+	}
+	if len(m.Unspent) > 0 {
+		for _, e := range m.Unspent {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10871,6 +10915,40 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 412:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unspent", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unspent = append(m.Unspent, &Receipt{})
+			if err := m.Unspent[len(m.Unspent)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

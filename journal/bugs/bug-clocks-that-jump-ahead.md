@@ -64,7 +64,7 @@ The gain had also won back what the ceiling lost on its ways. In its place:
 **The price.** Every stop of all machines, and so every reboot of a cluster of one, makes expiry later by its length and up to 5 s, until `accept-time`. Reads show such records meanwhile.
 
 **What still passes.** Clocks that gain under 0.1 s from one heartbeat to the next. A jump of most uptimes together with the clocks, which is time that has passed for all that a machine can tell.
-And clocks that were ahead when their time was accepted, and have been set right, may go up to 5 s ahead again.
+And clocks that were ahead when their time was accepted, and have been set right, may go up to 5 s ahead again. [The first and the last are mended](bug-clocks-that-gain.md).
 
 **Tests.** `TestASmallJumpOfAllClocksDeletesNothingEarly`. The random schedules now excuse 0.1 s of early expiry after a jump, where they excused the whole jump, unless monotonic clocks run fast.
 They excuse late expiry after every stop of all machines, by what the ceiling has lost and at most that stop and a minute.

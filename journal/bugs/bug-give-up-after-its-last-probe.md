@@ -15,6 +15,12 @@ noticed too, and so is a give-up without any watch that a node of format 3 sends
 heartbeat. A give-up that is broken off may have reached the catalog's replicas, and the command says so. Two gaps are left: nodes
 that run while every partner is stalled too, and the moment between a node's check and its replica's turn.
 
+**The second gap is closed.** A node now holds the lost nodes' frames from before its check until its replica has had its turn. The check counts any frame, and not only heartbeats, which go to partners alone.
+It reads the times that package `rollback` keeps anyway, so the map of its own is gone. `TestANodeIsNotHeededBetweenTheCheckOfAGiveUpAndItsTurn` shows both, with the lanes held by hand. We did not try to hit that moment on real processes.
+
+**The first stays.** A node that runs for under 0.75 s, between two probes of a watcher that is stalled, and whose frames reach nobody, leaves no trace anywhere else. To the others it is a node behind a cut.
+A shorter limit on the watcher's stalls would only move the threshold, and refuse more give-ups on busy machines.
+
 **Test.** `TestTheOrderOfAGiveUpIsRefusedIfItsNodesHaveRunSinceTheLastProbe` and
 `TestANodeThatReturnsAsItIsGivenUpIsNotConfirmedAndGivenUpToo` both failed before. `absence.pml` has always assumed this rule, and
 breaks without it (`-DNO_WATCH`).

@@ -16,4 +16,7 @@ part, the old disks have the same bytes and hear the same, and now list nobody w
 
 **To refuse the undrain** of an empty node leads to that very history, since the machine then joins as a new store.
 
+**Awaiting it only until the catalog has seen it go** would save the write if the node ran when the copies were made. But a power cut just after it is switched off would then stop the cluster, and copies from while it
+was off would lose the write as before. We did not build that. The fault model had said that waiting does not help here. It now says that it would, and that we choose not to wait.
+
 **Test.** `TestSnapshotsWaitForANodeThatCameIntoUseSince` plays both histories from the same snapshots, and both are expected to fail.

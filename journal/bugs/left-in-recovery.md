@@ -13,7 +13,7 @@ and hear the same in both.
 | An adopted old backup gives up the live nodes, and outranks them | [A trial](../testing/leads-recovery.md#an-old-backup-that-gives-up-the-live-nodes) kept the live side, and stopped the restored one where the operator was right. | `TestTheLiveClusterOutranksAnOldBackupThatGaveItUp` |
 | Block-exact snapshots of a majority become the cluster | Two histories: this, and a power cut at the instant of the snapshots, which must heal unaided. | `TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake` |
 | `init` begins a second cluster | Two histories: blank founders that nobody calls, and a first start. | `TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach` |
-| A machine's memory is set back | Two histories: this, and a pause. [A trial](../recovery/long-absence.md#the-options) took every long gap for a reboot, and a paused node beside a dead one then needed an operator. A hypervisor's generation id could tell the two apart. We did not try that, since we could resume no snapshot to test it. | `TestAMachineWhoseMemoryWasRolledBackElectsNobody` |
+| A machine's memory is set back | Two histories: this, and a pause. [A trial](../recovery/long-absence.md#the-options) took every long gap for a reboot, and a paused node beside a dead one then needed an operator. A hypervisor's generation id could tell the two apart. [It now does](../recovery/resumed-memory.md#asking-the-hypervisor), where a node can read one. | `TestAMachineWhoseMemoryWasRolledBackElectsNobody` |
 | A cut-off node of format 3 takes a give-up under revoked credentials | That node runs only the old program, and hears from no new one. | Gone with [format 3](../storage/dropping-format-3.md) |
 
 ## Waits

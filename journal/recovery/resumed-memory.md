@@ -69,6 +69,17 @@ to wait after every reboot beside a dead node, which left two reboots in turn st
 
 Stalls of over 2 s, with under 2 s between them, still keep a node out of the shards in which a dead partner has its vote.
 
+## Asking the hypervisor
+
+| Sign | Verdict |
+|---|---|
+| The ACPI generation id | Linux uses it to reseed its random numbers, and tells a program only by a line in the kernel's log. That takes privileges, and may come after the node's first frame. |
+| The counter in the VMClock page, `/dev/vmclock0` | Chosen. It changes when a snapshot is loaded, and not at a live migration. Reading it is one load from memory, so every frame checks it. The marker keeps it for the next process. |
+
+Where a node can read that counter, a resumed snapshot counts as a reboot, however young it is and whoever is in reach. So does a machine that was merely saved and loaded again.
+It takes a recent kernel and a hypervisor that offers the counter, and the device is hidden from a service unless an operator shows it. So the limits below stand for most machines.
+We had no such device: the layout is from the kernel's interface, and the tests use a file in its place.
+
 ## What is left
 
 These look, to the nodes in reach, exactly like something after which a majority must serve.

@@ -78,6 +78,36 @@ func TestASmallJumpOfAllClocksDeletesNothingEarly(t *testing.T) {
 	}
 }
 
+func TestClocksThatGainDeleteNothingEarly(t *testing.T) {
+	t.Parallel()
+	for name, gain := range map[string]func(jump func(by, andWait time.Duration), accept func()){
+		"a little at each heartbeat": func(jump func(by, andWait time.Duration), _ func()) {
+			for range 100 {
+				jump(40*time.Millisecond, time.Second)
+			}
+		},
+		"after fast clocks were accepted, and set right": func(jump func(by, andWait time.Duration), accept func()) {
+			jump(30*time.Second, 10*time.Second)
+			accept()
+			jump(-30*time.Second, 10*time.Second)
+			jump(4*time.Second, 10*time.Second)
+		},
+	} {
+		s := newSessions(plainWorld(t, *first))
+		gain(func(by, andWait time.Duration) {
+			for _, m := range s.machines {
+				m.jumpClockBy(by)
+			}
+			s.sleep(andWait)
+		}, func() {
+			s.changeCatalog(&api.AlterRequest{Change: &api.AlterRequest_AcceptTimeMs{AcceptTimeMs: s.machines[0].process.Wall().UnixMilli()}})
+		})
+		if lead := s.agreedLead(); lead > 0 || lead < -2*time.Second {
+			s.fail("with clocks that gain %s, the cluster deletes by a time that is %v ahead", name, lead)
+		}
+	}
+}
+
 func (s *sessions) jumpAll() {
 	for _, m := range s.shuffled() {
 		m.jumpClockBy(s.off.Abs())

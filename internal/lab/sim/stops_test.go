@@ -240,6 +240,33 @@ func TestSnapshotsDoNotRedeemTheEscrowsOfClaimsThatTimedOut(t *testing.T) {
 	w.allCommit(settleTimeout, "once the third is back")
 }
 
+// The catalog cannot tell the witnesses that the node has gone on without them. Whoever has heard that run would
+// show the snapshot later that it is old (package rollback), but is out of reach by then.
+func TestASnapshotDoesNotRedeemAnEscrowWhoseClaimTimedOutBesideADeadCatalog(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 10)
+	catalog := w.holders(api.CatalogShard)
+	m := slices.DeleteFunc(w.holders(id), func(m *machine) bool { return slices.Contains(catalog, m) })[0]
+	switchOff(catalog...)
+	m.stopAndWait()
+	snapshot := m.copyDisk()
+	mend := w.cutOffTogether([]*machine{m})
+	m.startAgain(true)
+	w.sleep(5 * time.Second)
+	mend()
+	w.sleep(3 * time.Second)
+
+	m.crash(true)
+	m.disk = snapshot
+	switchOff(slices.DeleteFunc(w.holders(id), func(other *machine) bool { return other == m })...)
+	m.boot()
+	claimant := m.process
+	w.cutOffAfterClaim(m, m)
+	if w.sleep(5 * time.Second); m.process == claimant {
+		w.fail("the snapshot has redeemed the escrow")
+	}
+}
+
 // The snapshot is stopped in good order while it still waits for its witnesses, and finds three others that answer.
 func TestADiskThatIsUnprovenMakesNoEscrow(t *testing.T) {
 	t.Parallel()

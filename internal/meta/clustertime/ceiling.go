@@ -1,6 +1,9 @@
 package clustertime
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Negligible is about what the ceiling loses on its way to a node and back.
 const Negligible = 100 * time.Millisecond
@@ -12,6 +15,10 @@ func ToldOffsetMs(ms int64) int64 {
 	}
 	return ms
 }
+
+// LeastOffsetMs returns the least that an offset can have been which was told so. To take one that is left out for 0 would
+// raise the ceiling, at every heartbeat, to clocks that have gained a little since the last.
+func LeastOffsetMs(told int64) int64 { return cmp.Or(told, -Negligible.Milliseconds()) }
 
 // Ceiling is the last time that a cluster has accepted, and all that its machines' uptimes have counted since. Nothing is
 // deleted by a later one. No time of day raises it, so after a jump of the clocks deleting goes on as before. A time for
@@ -38,15 +45,15 @@ func (c *Ceiling) Follow(cluster time.Time, byMost bool, carried []time.Time, lo
 	}
 	// A cluster that began with fast clocks would otherwise never be guarded. Only most clocks together can lower
 	// the ceiling, or a slow one that is mended would count as a jump. A late heartbeat must not lower it either.
-	if most := cluster.Add(tolerance); byMost && c.Origin.After(most) {
-		c.Origin = most
+	if byMost && c.Origin.Sub(cluster) > tolerance {
+		c.Origin = cluster
 	}
 }
 
-// Hear is for a node that is told the ceiling and the cluster's time. It keeps its own unless the leader's is higher or has
-// been lowered, since each telling is late by its time on the way, and those would add up.
+// Hear is for a node that is told the ceiling and the cluster's time. It keeps its own unless the leader's is higher or the clocks have
+// been set back, since each telling is late by its time on the way, and those would add up.
 func (c *Ceiling) Hear(told, cluster time.Time) {
-	if c.Origin.IsZero() || told.Sub(c.Origin) > Negligible || told.Sub(cluster) >= tolerance {
+	if c.Origin.IsZero() || told.Sub(c.Origin) > Negligible || c.Origin.Sub(cluster) > tolerance {
 		c.Origin = told
 	}
 }

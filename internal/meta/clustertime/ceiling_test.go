@@ -16,7 +16,7 @@ func TestTheCeilingFollowsNoJump(t *testing.T) {
 		"small jumps in a row":  {func(now time.Duration) time.Duration { return now / 4 }, 0},
 		"a jump of one second":  {func(now time.Duration) time.Duration { return min(now/time.Minute, 1) * time.Second }, 0},
 		"a jump that is undone": {func(now time.Duration) time.Duration { return now / time.Minute % 2 * time.Hour }, 0},
-		"back, and ahead again": {func(now time.Duration) time.Duration { return now / time.Minute % 2 * -time.Hour }, tolerance - time.Hour},
+		"back, and ahead again": {func(now time.Duration) time.Duration { return now / time.Minute % 2 * -time.Hour }, -time.Hour},
 	} {
 		var leader, node Ceiling
 		for now := time.Duration(0); now <= 150*time.Second; now += time.Second {

@@ -135,6 +135,8 @@ const (
 const (
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
 	RankedIncarnations Feature = Format7
+	// SpentEscrows has a node that goes on without its escrow tell the witnesses so.
+	SpentEscrows Feature = Format7
 	// SpareExtents has each slot of the log's end file say twice where the log ends.
 	SpareExtents Feature = Format7
 	// AssumedIndexes lets the scans of a census name the index that they count for.

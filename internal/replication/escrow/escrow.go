@@ -18,6 +18,7 @@
 package escrow
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -99,4 +100,16 @@ func (c *Claim) Verdict() Verdict {
 		return Refused
 	}
 	return Open
+}
+
+// Nobody is the claimant under whose name a node spends an escrow that it has gone on without. Until most witnesses have heard
+// of that, a snapshot from the stop could still redeem it.
+const Nobody = math.MaxUint64
+
+// WithUnspent adds the receipts of a ticket that was not redeemed to those that are yet to be spent. A witness holds only the last.
+func WithUnspent(unspent []*wire.Receipt, ticket *wire.Ticket) []*wire.Receipt {
+	isOutdated := func(old *wire.Receipt) bool {
+		return slices.ContainsFunc(ticket.GetReceipts(), func(r *wire.Receipt) bool { return r.Witness == old.Witness })
+	}
+	return append(slices.DeleteFunc(slices.Clone(unspent), isOutdated), ticket.GetReceipts()...)
 }

@@ -20,8 +20,9 @@ import (
 
 const (
 	// receiptsWithin is how long a stop waits for a silent witness.
-	receiptsWithin = 2 * time.Second
-	askAgainAfter  = 200 * time.Millisecond
+	receiptsWithin  = 2 * time.Second
+	askAgainAfter   = 200 * time.Millisecond
+	spendAgainAfter = time.Second
 	// A claim is dropped after claimFor, since the replicas may get further by asking.
 	claimFor = 3 * time.Second
 	// One that has the marker would then have lost that for nothing. So it waits for longer while the catalog is down
@@ -50,6 +51,8 @@ type escrows struct {
 
 	// These are of the claim, or else of the asking for receipts.
 	beganAt, askAt time.Duration
+	// spendAt is when the witnesses of unspent receipts are next told.
+	spendAt time.Duration
 }
 
 // Escrow leaves the marker with some other nodes, so that the next start can do without it. It follows HandOver, and
@@ -88,6 +91,7 @@ func (c *control) tickEscrows() {
 	d := &c.escrows
 	c.endEscrowIfDue()
 	c.endClaimIfDue()
+	c.spendEscrows()
 	if d.collected == nil && d.claim == nil || c.Now() < d.askAt {
 		return
 	}
@@ -167,11 +171,31 @@ func (c *control) endClaimIfDue() {
 	case verdict == escrow.Refused, c.Now()-d.beganAt >= patience:
 		// The replicas were opened as current, and only a new run in a new incarnation has them recover.
 		c.Log().Info("too few nodes vouch for this disk, so the node starts again, and its replicas ask the others")
+		c.abandonTicket(c.meta.Ticket, c.View())
 		d.claim, c.meta.Ticket = nil, nil
 		c.meta.Incarnation, c.meta.KeysConfirmed = c.host.cfg.Run, false
 		c.meta.Rank = c.host.rollbacks.HighestRank()
 		c.rankIncarnation(c.View())
 		c.storeMeta(c.host.cfg.Restart)
+	}
+}
+
+// abandonTicket is for one that this disk goes on without.
+func (c *control) abandonTicket(ticket *wire.Ticket, view *topology.View) {
+	if version.Has(view.Format, version.SpentEscrows) {
+		c.meta.Unspent = escrow.WithUnspent(c.meta.Unspent, ticket)
+	}
+}
+
+// spendEscrows tells the witnesses until each has answered. They would otherwise learn it only from the catalog, which may be down.
+func (c *control) spendEscrows() {
+	if len(c.meta.Unspent) == 0 || c.Now() < c.escrows.spendAt {
+		return
+	}
+	c.escrows.spendAt = c.Now() + spendAgainAfter
+	c.meta.Unspent = slices.DeleteFunc(c.meta.Unspent, func(r *wire.Receipt) bool { return c.View().Node(r.Witness) == nil })
+	for _, r := range c.meta.Unspent {
+		c.tellEscrow(r.Witness, wire.EscrowStep_CLAIM, &wire.Escrow{Receipt: r.Id, Claimant: escrow.Nobody})
 	}
 }
 
@@ -251,9 +275,13 @@ func (c *control) hearEscrow(from api.NodeID, step *wire.EscrowStep) {
 	case step.Kind == wire.EscrowStep_TAKEN && told.Run == c.host.cfg.Run && slices.Contains(d.candidates, from):
 		d.receipts[from] = told.Receipt
 		c.endEscrowIfDue()
-	case step.Kind == wire.EscrowStep_CLAIMED && d.claim != nil:
-		d.claim.Hear(from, told)
-		c.endClaimIfDue()
+	case step.Kind == wire.EscrowStep_CLAIMED:
+		// This is stored with the next probe of the disk.
+		c.meta.Unspent = slices.DeleteFunc(c.meta.Unspent, func(r *wire.Receipt) bool { return r.Witness == from && r.Id == told.Receipt })
+		if d.claim != nil {
+			d.claim.Hear(from, told)
+			c.endClaimIfDue()
+		}
 	}
 }
 

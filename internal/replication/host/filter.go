@@ -18,7 +18,7 @@ import (
 // sendFrame stamps a frame and sends it. It returns the buffer, which may have grown. Any goroutine may call it.
 func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration) []byte {
 	h := p.host
-	if h.rollbacks.noticed.Load() {
+	if h.isRolledBack() {
 		return frame
 	}
 	history := h.View().History()
@@ -42,7 +42,7 @@ func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration
 // filter returns the envelopes of a peer's frame that may be heeded.
 func (h *Host) filter(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	frame.Envelopes = h.checkStamps(from, frame)
-	if h.rollbacks.noticed.Load() {
+	if h.isRolledBack() {
 		return nil
 	}
 	if heeded := h.standing.Load().Heeded; heeded != nil && !heeded[from] {

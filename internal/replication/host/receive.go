@@ -193,7 +193,7 @@ func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire
 func (h *Host) Attest(ask *api.AttestRequest) *api.Attestation {
 	heeded := h.standing.Load().Heeded
 	switch {
-	case h.Origin() == fingerprint.Copied, h.control.escrows.unproven.Load(), h.rollbacks.noticed.Load():
+	case h.Origin() == fingerprint.Copied, h.control.escrows.unproven.Load(), h.isRolledBack():
 		return nil
 	case heeded != nil && !heeded[ask.Leader], h.View().Node(ask.Leader) == nil, !h.heedsFor(ask.Leader, ask.Replica):
 		return nil

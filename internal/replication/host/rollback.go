@@ -145,6 +145,15 @@ func (h *Host) doubtsLeader(e *wire.Envelope) bool {
 	})
 }
 
+// isRolledBack reports whether this run must have no more to do with its peers.
+func (h *Host) isRolledBack() bool {
+	if h.cfg.Resumed != nil && h.cfg.Resumed() {
+		h.noteRollback(0)
+	}
+	return h.rollbacks.noticed.Load()
+}
+
+// noteRollback takes the peer that has shown it, or 0 for the hypervisor.
 func (h *Host) noteRollback(shownBy api.NodeID) {
 	known := h.rollbacks.noticed.Swap(true)
 	if !known {

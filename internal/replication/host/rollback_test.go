@@ -78,3 +78,15 @@ func TestNoChallengeWaitsForAFounderThatHoldsNothing(t *testing.T) {
 		t.Errorf("the node dials %v, and waits for %v", dialled, awaited)
 	}
 }
+
+func TestANodeThatItsHypervisorHasResumedHearsAndSaysNothing(t *testing.T) {
+	s, resumed, ended := newSite(t), false, false
+	s.Host.cfg.Resumed, s.Host.cfg.RolledBack = func() bool { return resumed }, func(api.NodeID) { ended = true }
+	for _, resumed = range []bool{false, true} {
+		s.sent = nil
+		s.hears(2, &wire.Envelope{Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{From: 2, To: 1}}})
+		if s.settle(); (len(s.sent) == 0) != resumed || ended != resumed {
+			t.Errorf("resumed: %v; it has sent %v, and has ended its run: %v", resumed, s.sent, ended)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (c *control) openLog() {
 	}
 	c.meta = &wire.NodeMeta{
 		Run: cfg.Run, Incarnation: v.Incarnation, SavedView: v.SavedView, MissingThrough: v.MissingThrough, NotMissing: v.NotMissing,
-		KeysConfirmed: v.KeysConfirmed, PlannedStops: found.PlannedStops,
+		KeysConfirmed: v.KeysConfirmed, PlannedStops: found.PlannedStops, Unspent: found.Unspent,
 	}
 	c.host.keysConfirmed.Store(v.KeysConfirmed)
 	if v.SameBoot {
@@ -44,6 +44,8 @@ func (c *control) openLog() {
 	}
 	if v.Disk == trust.Escrowed {
 		c.beginClaim(found)
+	} else {
+		c.abandonTicket(found.Ticket, cfg.View)
 	}
 	if v.Incarnation == cfg.Run && !evidence.Empty {
 		cfg.Log.Info("nothing shows that this disk is current, so its replicas ask the others before they take part", "disk", v.Disk, "reason", v.Reason)

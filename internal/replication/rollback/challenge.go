@@ -41,6 +41,8 @@ type challenges struct {
 	// Its last frame came at heardAt, when the node had run for heardAfter, and had that verdict.
 	heardAt, heardAfter time.Duration
 	verdict             Verdict
+	// shutOuts counts the calls of ShutOut that are in force.
+	shutOuts int
 
 	// asked is the peer's latest challenge, and askedLong its latest after a long silence or a start.
 	// A brief silence does not begin the wait for that one afresh.
@@ -83,6 +85,28 @@ func (d *Detector) Expect(node api.NodeID, now time.Duration) Verdict {
 	return p.expect(now)
 }
 
+// HeardWithin reports whether a frame of a node has come within some time.
+func (d *Detector) HeardWithin(node api.NodeID, span, now time.Duration) bool {
+	p := d.peer(node)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.heardAt != 0 && now-p.heardAt < span
+}
+
+// ShutOut has all frames of some nodes held, until its result is called.
+func (d *Detector) ShutOut(nodes []api.NodeID) (readmit func()) {
+	count := func(by int) {
+		for _, node := range nodes {
+			p := d.peer(node)
+			p.mu.Lock()
+			p.shutOuts += by
+			p.mu.Unlock()
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
 // Settled reports whether the node and a peer have each met the other's challenge.
 func (d *Detector) Settled(node api.NodeID, now time.Duration) bool {
 	p := d.peer(node)
@@ -92,7 +116,7 @@ func (d *Detector) Settled(node api.NodeID, now time.Duration) bool {
 }
 
 func (c *challenges) expect(now time.Duration) Verdict {
-	if now-c.heardAt >= SilenceBeforeChallenge {
+	if now-c.heardAt >= SilenceBeforeChallenge || c.shutOuts > 0 {
 		return Hold
 	}
 	return c.verdict

@@ -158,7 +158,7 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 		p.echoed = d.takenInAll.Load() // The peer runs an earlier release, and has no better answer.
 		d.noteFrame(p, now)
 		p.verdict = Heed
-		return Heed
+		return p.expect(now)
 	}
 	own, t := d.stampFor(p), readTrailer(b)
 	if d.isBehind(own, &t) {
@@ -183,7 +183,7 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 	default:
 		p.verdict = Hold
 	}
-	return p.verdict
+	return p.expect(now)
 }
 
 // Record is what the node's next run should Recall of a peer.

@@ -74,7 +74,7 @@ func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
 	if before, ok := k.readings[heartbeat.Node]; ok && !heartbeat.Whole && r.at-before.at < downAfter {
 		r.wall = time.UnixMilli(heartbeat.WallMs)
 		if !heartbeat.NoCeiling && k.logged != nil {
-			r.ceiling = originOf(heartbeat.WallMs+heartbeat.GetToldAheadMs()+heartbeat.CeilingOffsetMs, r.at)
+			r.ceiling = originOf(heartbeat.WallMs+heartbeat.GetToldAheadMs()+clustertime.LeastOffsetMs(heartbeat.CeilingOffsetMs), r.at)
 		}
 		if heartbeat.ToldAheadMs != nil {
 			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)

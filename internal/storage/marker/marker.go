@@ -45,6 +45,8 @@ type Marker struct {
 	mirror struct{ run, position atomic.Uint64 }
 	// ceiling is in milliseconds since 1970. It lies beyond the end of the file too, so no copy brings one from another boot.
 	ceiling atomic.Int64
+	// generation is one more than the hypervisor's counter (generation.go), or 0 if that is not known.
+	generation atomic.Uint64
 }
 
 const (

@@ -76,6 +76,7 @@ func (f *File) leaveAgain() {
 	defer next.Close()
 	next.Begin(f.run.Load(), f.position.Load())
 	next.bootedAt.Store(f.bootedAt.Load())
+	next.generation.Store(f.generation.Load())
 	next.SetCeiling(f.Ceiling())
 	if at, absent, known := f.PresentAt(); known {
 		next.SetPresentAt(at, absent)

@@ -94,6 +94,8 @@ type watched struct {
 	stray bool
 	// barrierAt is when a barrier last passed.
 	barrierAt time.Duration
+	// ticksToAudit counts down to the next audit of its leader's cache.
+	ticksToAudit int
 }
 
 func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
@@ -316,7 +318,7 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	}
 	w.checkKept()
 	t.leaders[number], t.term = p, max(t.term, number)
-	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
+	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number, term, openCalls{}}
 }
 
 func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {
@@ -337,19 +339,27 @@ func (w *watched) Read(env shard.Replica) shard.Reader {
 type watchedLeader struct {
 	shard.Leader
 	*watched
-	term api.Term
+	term  api.Term
+	env   shard.Env
+	calls openCalls
 }
+
+// valuesPerTick bounds what the audits of a large cache cost, by spacing them.
+const valuesPerTick = 32
 
 // Tick holds all that an index's leader has cached to what it has stored, whether or not anybody asks for it.
 func (l watchedLeader) Tick() {
 	l.Leader.Tick()
 	type auditor interface {
-		AuditCache(values [][]byte, others int) (wrong [][]byte)
+		AuditCache(values [][]byte, others int) (audited int, wrong [][]byte)
 	}
-	if index, is := l.Leader.(auditor); is {
-		if wrong := index.AuditCache(nil, math.MaxInt); len(wrong) > 0 {
-			l.process.fail("shard %d has cached other rows than it has stored, of value %x", l.id, wrong[0])
-		}
+	index, is := l.Leader.(auditor)
+	if l.ticksToAudit--; !is || l.ticksToAudit > 0 {
+		return
+	}
+	audited, wrong := index.AuditCache(nil, math.MaxInt)
+	if l.ticksToAudit = audited / valuesPerTick; len(wrong) > 0 {
+		l.process.fail("shard %d has cached other rows than it has stored, of value %x", l.id, wrong[0])
 	}
 }
 
@@ -372,7 +382,7 @@ func (l watchedLeader) Serve(req *shard.Request) {
 	} else if mark := new(wire.Intent); req.GetFeed().Invalidation(mark) {
 		l.noteMark(mark)
 	}
-	l.Leader.Serve(req)
+	l.serveCounted(req)
 }
 
 type watchedEnv struct {

@@ -133,6 +133,8 @@ const (
 
 // The features of format 7.
 const (
+	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
+	LastingCursors Feature = Format7
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
 	RankedIncarnations Feature = Format7
 	// SpentEscrows has a node that goes on without its escrow tell the witnesses so.
@@ -143,12 +145,18 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// EarlierCalls tells a backup which stamped writes came before it, so that a promoted standby refuses only their repeats.
+	EarlierCalls Feature = Format7
+	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
+	FeedStarts Feature = Format7
 	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.
 	CheckedStandbys Feature = Format7
 	// FormerShards has a table list the shards that have been split or merged, to tell their tokens from those of lost shards.
 	FormerShards Feature = Format7
 	// MistypedRecords has a build fail over the records that its types forbid, or else count and list them.
 	MistypedRecords Feature = Format7
+	// ReusedTokens lets another call use a ClientRequestToken of DynamoDB after ten minutes.
+	ReusedTokens Feature = Format7
 	// HelplessLanes has a lane tell its peers that it cannot catch up by refusing its own writes.
 	HelplessLanes Feature = Format7
 	// RowsAcrossEras keeps the catalog's notes of progress, retired names and a standby's tokens when an era begins.

@@ -78,7 +78,7 @@ Stalls of over 2 s, with under 2 s between them, still keep a node out of the sh
 
 Where a node can read that counter, a resumed snapshot counts as a reboot, however young it is and whoever is in reach. So does a machine that was merely saved and loaded again.
 It takes a recent kernel and a hypervisor that offers the counter, and the device is hidden from a service unless an operator shows it. So the limits below stand for most machines.
-We had no such device: the layout is from the kernel's interface, and the tests use a file in its place.
+We had no such device: the layout is from the kernel's interface, and the tests use a file in its place. With such a file, two running processes and a stopped one each noticed.
 
 ## What is left
 

@@ -24,5 +24,16 @@ It has renewed the fingerprint by then, which gives any earlier copy away.
 **Cost.** A commit that comes over 25 ms after the last one's record waits for two syncs, as does every commit on a disk whose syncs take that long. A start takes two more syncs.
 A restore within 25 ms of its snapshot's last write passes.
 
+Two logs on one disk took the same entries of 300 bytes in random order, with pauses of random length. One had neither this rule nor [the spare extent](bug-one-bad-sector-of-the-end-file.md).
+This is one run, on a machine with four times more work than cores, so the times are rough and the disk is slow. We did not time a cluster.
+
+| Mean pause | Commits with one sync, before and now | Median in ms, before and now | p90 |
+|--:|--:|--:|--:|
+| 100 ms | 98%, 14% | 5.6, 8.4 | 21, 27 |
+| 10 ms | 99%, 56% | 5.2, 6.4 | 18, 24 |
+| 1 ms | 99%, 78% | 5.3, 5.7 | 18, 20 |
+
+Each log also paused for the other's commit.
+
 **Tests.** `TestNoPowerCutPassesForARestore` cuts the power at every write and sync of twenty commits, with all change times durable and no unsynced byte.
 It cuts again at each one of every start that follows. Each of the two rules has a planted bug, which it catches. The outside test passes, with its control.

@@ -165,11 +165,14 @@ func nextStep(status *api.StatusReply, last []*api.NodeStatus, left []*api.Node)
 	var next []*api.Node
 	spare := catalog.NewMargins(status)
 	for _, node := range left {
-		if node.Zone == left[0].Zone && len(next) < maxRolledAtOnce && spare.Take(node.Id) {
+		// One that is down has no run by which its restart could be seen.
+		if statusOf(status, node).GetUp() && node.Zone == left[0].Zone && len(next) < maxRolledAtOnce && spare.Take(node.Id) {
 			next = append(next, node)
 		}
 	}
-	if len(next) == 0 && len(left) > 0 {
+	if len(next) == 0 && len(left) > 0 && !statusOf(status, left[0]).GetUp() {
+		return nil, fmt.Errorf("node %s has gone down before its turn", left[0].Name)
+	} else if len(next) == 0 && len(left) > 0 {
 		return nil, fmt.Errorf("some shard would have no majority without %s; see `ledgerline status`", left[0].Name)
 	}
 	return next, nil

@@ -10,6 +10,7 @@
 in a list of 4 MiB that is reserved first, and sorted at the end. The check before a creation never used the duplicates, and keeps no values.
 Its pages are charged but not rated, or a busy key would make its index unchecked.
 
-**Cost.** Duplicates are counted among the first 524,288 entries, where it was a million. A small node takes about five dry runs of one key at once.
+**Cost.** A sample ends at 524,288 values. At first it read on and ignored later ones, so it said "all 12,000" and missed their duplicates. A tester of the fix
+found that, and `TestASampleEndsWhereItCouldMissADuplicate` holds it. A small node takes about five dry runs of one key at once.
 
 **Test.** `TestASampleCountsAgainstTheRateAndIsAudited` and `TestSamplesBeyondTheirCallersMemoryAreRefused`, which both failed before.

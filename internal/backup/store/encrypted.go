@@ -17,6 +17,9 @@ const (
 	ageChunkBytes, ageTag = 64 << 10, 16
 )
 
+// otherRecipientsBytes leaves room in the header of a file that the age command has encrypted again, for more keys than ours.
+const otherRecipientsBytes = 64 << 10
+
 // Undecryptable is the error for a file that a key does not open.
 type Undecryptable struct {
 	Place, Name, Why string
@@ -110,7 +113,7 @@ func (e *encrypted) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func (e *encrypted) Get(ctx context.Context, name string, maxBytes int64) ([]byte, error) {
-	stored, err := e.Store.Get(ctx, name, e.storedBytes(maxBytes))
+	stored, err := e.Store.Get(ctx, name, e.storedBytes(maxBytes)+otherRecipientsBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +125,7 @@ func (e *encrypted) Swap(ctx context.Context, name string, old, data []byte) err
 	var stored []byte
 	if old != nil {
 		var err error
-		if stored, err = e.Store.Get(ctx, name, e.storedBytes(int64(len(old)))); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrTooLarge) {
+		if stored, err = e.Store.Get(ctx, name, e.storedBytes(int64(len(old)))+otherRecipientsBytes); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrTooLarge) {
 			return ErrChanged
 		} else if err != nil {
 			return err

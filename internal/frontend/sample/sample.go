@@ -20,7 +20,7 @@ import (
 type Budget struct {
 	Records uint64
 	Time    time.Duration
-	// ValueBytes is the memory for the values of a unique index. Duplicates are counted among those that fit.
+	// ValueBytes is the memory for the values of a unique index. With 0, duplicates are not counted.
 	ValueBytes int
 }
 
@@ -67,7 +67,7 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 	// A segment is a part of one shard, and is to hold two fifths of the budget, so that two are read whole.
 	perShard := min(5*from.Records/shards/(2*budget.Records)+1, schema.MaxSegments/shards)
 	segments, deadline := uint32(shards*perShard), from.Now().Add(budget.Time)
-	spent := func() bool { return t.sample.Records >= budget.Records || from.Now().After(deadline) }
+	spent := func() bool { return t.sample.Records >= budget.Records || t.isFull() || from.Now().After(deadline) }
 
 	var failure error
 	var whole uint32
@@ -78,6 +78,7 @@ func Take(ctx context.Context, from Source, def *api.IndexDefinition, budget Bud
 		switch {
 		case errors.Is(err, &api.Error{Code: api.Error_UNAUTHENTICATED}): // The caller's key has ended meanwhile.
 			return nil, err
+		case errors.Is(err, errFull):
 		case err != nil:
 			failure = err
 			segment += uint32(perShard) - 1 // on to the next shard
@@ -130,6 +131,11 @@ type tally struct {
 
 const hashBytes = 8
 
+// errFull ends a sample in the middle of a page.
+var errFull = errors.New("the sample has no room for another record's values")
+
+func (t *tally) isFull() bool { return cap(t.values) > 0 && cap(t.values)-len(t.values) < schema.MaxElements }
+
 // read reports whether it has had every record of the segment.
 func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spent func() bool) (whole bool, _ error) {
 	for whole = true; !spent(); {
@@ -159,6 +165,9 @@ func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spe
 }
 
 func (t *tally) add(doc record.Doc) error {
+	if t.isFull() {
+		return errFull
+	}
 	key, err := schema.Key(t.table, doc)
 	if err != nil {
 		return err
@@ -179,7 +188,7 @@ func (t *tally) add(doc record.Doc) error {
 	for _, e := range entries {
 		s.Entries++
 		s.EntryBytes += uint64(len(e.Key) + len(e.Fields))
-		if len(t.values) < cap(t.values) {
+		if cap(t.values) > 0 {
 			t.values = append(t.values, schema.Hash(e.Key[:e.SortAt]))
 		}
 	}

@@ -157,3 +157,13 @@ func TestASampleHasEachRecordOnceWhereTheEndsOfAPartitionMeet(t *testing.T) {
 		}
 	}
 }
+
+func TestASampleEndsWhereItCouldMissADuplicate(t *testing.T) {
+	f := &fakeTable{records: 2000, examined: 1 << 30, shards: 1}
+	from := Source{Table: &api.Table{Key: []string{"id"}}, Scan: f.scan, Now: time.Now}
+	budget := Budget{Records: 10_000, Time: time.Minute, ValueBytes: 1000 * hashBytes}
+	s, err := Take(t.Context(), from, &api.IndexDefinition{Partition: []string{"open"}, Unique: true}, budget)
+	if err != nil || s.Whole || s.Records < 500 || s.Duplicates != s.Records-1 {
+		t.Fatalf("%v, %v", s, err)
+	}
+}

@@ -11,6 +11,6 @@ in a list of 4 MiB that is reserved first, and sorted at the end. The check befo
 Its pages are charged but not rated, or a busy key would make its index unchecked.
 
 **Cost.** A sample ends at 524,288 values. At first it read on and ignored later ones, so it said "all 12,000" and missed their duplicates. A tester of the fix
-found that, and `TestASampleEndsWhereItCouldMissADuplicate` holds it. A small node takes about five dry runs of one key at once.
+found that, and `TestASampleEndsWhereItCouldMissADuplicate` holds it. Its script wants a whole sample, and so can no longer be staged: the reply now says 10,481 of 12,000. A small node takes about five dry runs of one key at once.
 
 **Test.** `TestASampleCountsAgainstTheRateAndIsAudited` and `TestSamplesBeyondTheirCallersMemoryAreRefused`, which both failed before.

@@ -134,7 +134,9 @@ const hashBytes = 8
 // errFull ends a sample in the middle of a page.
 var errFull = errors.New("the sample has no room for another record's values")
 
-func (t *tally) isFull() bool { return cap(t.values) > 0 && cap(t.values)-len(t.values) < schema.MaxElements }
+func (t *tally) isFull() bool {
+	return cap(t.values) > 0 && cap(t.values)-len(t.values) < schema.MaxElements
+}
 
 // read reports whether it has had every record of the segment.
 func (t *tally) read(ctx context.Context, from Source, req *api.ScanRequest, spent func() bool) (whole bool, _ error) {

@@ -27,3 +27,7 @@ without the fix, since their transactions had one shard, and were too few. `Test
 
 **Leads, not staged.** Pages of bystanders reported a lag of over 2 s beside overloaded transactions, perhaps since prepared branches outlive a fetch's patience.
 Checkouts of one busy record sometimes fell from 1,300 a second to 100. Transactional gets of a busy key held other records' latches for over a second.
+
+**A regression of the first fix.** The stricter length held for as long as the line lasted. A tester found that a pool of 120 callers, which never lets its line
+end, was refused for good after one transactional get. It now holds for a second after the last refused transaction, which outlasts a retry's pause.
+`TestABoundBindsOthersOnlyForAWhileAfterItsLastRefusal` failed before.

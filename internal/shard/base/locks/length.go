@@ -16,9 +16,9 @@ type Bound struct {
 	// It may join while no more than PacedWaiters wait, or while the line's pace lets it expect its turn within Patience.
 	PacedWaiters int
 	Patience     time.Duration
-	// Binds holds every later owner to this bound too, once it has refused one and for as long as the line lasts.
+	// Binds is how long every other owner is held to this bound too, after it has refused one.
 	// Owners with more patience would otherwise keep the line so long that these never got in.
-	Binds bool
+	Binds time.Duration
 }
 
 // MayWait must be called when a guard has begun to wait. If it returns false, the owner should release the guard.
@@ -26,12 +26,12 @@ func (g *Guard) MayWait(now time.Duration, own *Bound) bool {
 	l := g.line
 	g.waitingSince, g.place = now, l.waiters
 	if l.exceeds(own, now) {
-		if own.Binds {
-			l.bound = *own
+		if own.Binds > 0 {
+			l.bound, l.boundUntil = own, now+own.Binds
 		}
 		return false
 	}
-	return !l.bound.Binds || !l.exceeds(&l.bound, now)
+	return now >= l.boundUntil || !l.exceeds(l.bound, now)
 }
 
 func (l *line) exceeds(b *Bound, now time.Duration) bool {

@@ -77,9 +77,9 @@ type line struct {
 	holders, waiters int
 	position         int // in Table.lines
 	advancing        bool
-	// turnGap is how long each place has lately taken, and bound is one that Binds, if any has refused an owner.
-	turnGap time.Duration
-	bound   Bound
+	// turnGap is how long each place has lately taken, and bound is the last one that Binds and has refused an owner.
+	turnGap, boundUntil time.Duration
+	bound               *Bound
 }
 
 // Table has the locks of one shard. The zero value is ready for use.
@@ -249,7 +249,7 @@ func (t *Table) advance(l *line) {
 
 func (t *Table) retire(l *line) {
 	delete(t.byKey, string(l.key))
-	l.turnGap, l.bound = 0, Bound{}
+	l.turnGap, l.boundUntil = 0, 0
 	last := len(t.lines) - 1
 	moved := t.lines[last]
 	t.lines[l.position], moved.position = moved, l.position

@@ -76,12 +76,8 @@ The secret is shown only this once. Nodes ask for keys only if they run with --c
 // parseExpiry reads a time from now, or an instant. A date alone is its first second in UTC.
 func parseExpiry(text string, now time.Time) (time.Time, error) {
 	var at time.Time
-	if span, err := time.ParseDuration(text); err == nil {
-		at = now.Add(span)
-	}
-	if number, inDays := strings.CutSuffix(text, "d"); inDays {
-		days, _ := strconv.ParseUint(number, 10, 16) // What is no number gives now, which is refused.
-		at = now.AddDate(0, 0, int(days))
+	if span := new(longDuration); span.Set(text) == nil {
+		at = now.Add(time.Duration(*span))
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		if instant, err := time.Parse(layout, text); err == nil {

@@ -38,7 +38,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 	flags.DurationVar(&options.Every, "every", backup.DefaultEvery, "with --follow, how often it cuts")
 	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep,
 		"how long the cluster keeps changes for this backup, should it be slow or stop")
-	retain := flags.Duration("retain", 0, "prune the moments that are older than this, such as 168h (default: keep all)")
+	retain := longDurationFlag(flags, "retain", "prune the moments that are older than this, such as 7d (default: keep all)")
 	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many shards are read at a time")
 	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupChangesCommand(), backupReleaseCommand(), backupNewKeyCommand())
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
@@ -187,7 +187,7 @@ The backup's last moment is always kept. The backup may be running meanwhile.`,
 	}
 	flags := cmd.Flags()
 	openPlace := placeFlags(cmd, "from")
-	retain := flags.Duration("retain", 0, "keep the moments of so long before the backup's end")
+	retain := longDurationFlag(flags, "retain", "keep the moments of so long before the backup's end")
 	before := flags.Time("before", time.Time{}, []string{time.RFC3339Nano}, "keep the moments from this one on")
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -36,7 +36,7 @@ nfpms:
       postinstall: deploy/debian/postinst
 
 snapshot:
-  version_template: "0.2.0+{{ .CommitTimestamp }}"
+  version_template: "0.3.0+{{ .CommitTimestamp }}"
 
 checksum:
   disable: true

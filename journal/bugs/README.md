@@ -23,6 +23,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Transactions
 
+- [Transactions on busy records collapsed, or timed out in place of being refused](bug-transactions-on-busy-records-collapse.md)
 - [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
 - [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)
 - [Malformed retry of a transaction is never refused](malformed-retry-of-a-transaction-is-never-refused.md)
@@ -40,6 +41,14 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [A dead relay failed the pages of a hot value whose own shards all served](dead-relay-fails-a-healthy-value.md)
+- [Two answers that an index's definition changed in silence](bug-sum-and-scan-leads.md)
+- [One stalled base shard failed healthy pages, despite the extensions](bug-stalled-shard-fails-healthy-pages.md)
+- [A reading that gave up passed for exact](bug-reading-that-gave-up-passes-for-exact.md)
+- [An old floor stopped a page of 20 rows beside a stalled shard](bug-old-floor-stops-a-small-page.md)
+- [A source could let its leases be extended before its log said so](bug-first-end-of-leases-before-its-rule.md)
+- [Cursors expired although no row had crossed them](bug-cursors-that-expire-needlessly.md)
+- [The Go client answered by its old copy of the catalog](bug-answers-by-an-old-copy-of-the-catalog.md)
 - [The first scan of a table that was made again is invalid](first-scan-of-a-table-made-again-is-invalid.md)
 - [25: A filter that few rows pass failed at every try](bug-25-rare-filter.md)
 - [26: A sparse table could not be scanned or exported from afar](bug-26-distant-export.md)
@@ -72,6 +81,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Indexes and their builds
 
+- [A typed index became ready without some older records](bug-typed-index-is-ready-with-gaps.md)
+- [A build under writes hid a busy value's older rows](bug-build-under-writes-hides-older-rows.md)
 - [Bug 30: the same index was refused as another](bug-30-same-index.md)
 - [Bug 55: large entries outran a healthy index](bug-55-large-entries.md)
 - [Bug 56: a stuck build starved other tables' builds](bug-56-stuck-build.md)
@@ -116,6 +127,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Change feeds and streams
 
+- [After a merge, a stream skipped records that the table still kept](bug-stream-skips-a-record-after-a-merge.md)
+- [A slow Go watch never got a change, and was told that it had them all](bug-slow-watch-gets-no-change.md)
+- [A new stream skipped its first writes beside a fast clock](bug-new-stream-skips-its-first-writes.md)
+- [After a merge, the feed gave one shard's transaction in two pages](bug-feed-parts-a-transaction-after-a-merge.md)
 - [Two callers both enable a stream](two-callers-both-enable-a-stream.md)
 - [The cursor of a feed that was off was `invalid`](bug-cursor-of-a-feed-that-is-off.md)
 - [A cursor overrode the segment that was asked for](bug-cursor-of-another-segment.md)
@@ -147,6 +162,20 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
+- [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
+- [A restore to a true moment lacked writes after fast clocks](restore-at-a-true-moment-lacks-writes.md)
+- [`--replace` put an old backup over the primary](replace-puts-an-old-backup-over-the-primary.md)
+- [A promoted standby refused to go on with `import --changes`](promoted-standby-refuses-to-go-on-moving-in.md)
+- [A promoted standby refused all of DynamoDB's transactions](promoted-standby-refuses-new-transactions.md)
+- [A late first try in DynamoDB's protocol counted twice after a promotion](late-dynamodb-try-counts-twice-after-a-promotion.md)
+- [A standby's interrupted restore never ended](interrupted-restore-of-a-standby-never-ends.md)
+- [Each era of the catalog deleted tokens, progress and retired names](era-deletes-rows-that-no-view-has.md)
+- [The console and an alert misjudged a standby](console-and-alert-misjudge-a-standby.md)
+- [A switch that was called off left its backup claiming every write](called-off-switch-claims-every-write.md)
+- [A restore could exhaust its nodes, or wait for one for good](bug-restore-exhausts-or-hangs-on-a-node.md)
+- [Both regions gave out one email](both-regions-give-out-one-email.md)
+- [Many API keys stopped a standby, and a rate that was set there lapsed](api-keys-stop-a-standby.md)
 - [Restore fails over ten megabits](restore-fails-over-ten-megabits.md)
 - [A set-back during its copy left records out of a backup](bug-backup-misses-records-after-a-set-back.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
@@ -183,6 +212,12 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Importing and exporting
 
+- [A table that had served took loads again](bug-opened-table-takes-loads-again.md)
+- [An offline table passed for a restored one](bug-offline-table-passes-for-a-restored-one.md)
+- [A resumed import left lines out, or gave a value to the later line](bug-import-resumed-late.md)
+- [`import --changes` lost changes and values](bug-import-of-changes-lost-some.md)
+- [An export of a standby had half a transaction](bug-export-of-a-standby.md)
+- [Three more dumps were misread in silence](bug-dumps-with-two-readings.md)
 - [Export fails over ten megabits](export-fails-over-ten-megabits.md)
 - [Bug 19: `import` exited 0 after skipping lines](bug-19-import-skips-lines.md)
 - [Bug 20: a resumed `import` undid later writes](bug-20-resumed-import-undoes-writes.md)
@@ -209,6 +244,16 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## The clients and the commands
 
+- [The Go client never found the leader beside a cut-off node](client-never-finds-the-leader-beside-a-cut-off-node.md)
+- [A node whose log nobody read ignored SIGTERM](bug-unread-log-holds-up-a-node.md)
+- [The TypeScript client failed calls beside sound nodes](bug-typescript-connections.md)
+- [The TypeScript client sent something else than it was given](bug-typescript-arguments.md)
+- [`ledgerline scan` did not show the lag](bug-scan-command-hides-the-lag.md)
+- [`roll` took a majority down, and said "Done"](bug-roll-goes-on-before-a-restart.md)
+- [The shipped unit had an older systemd kill the node](bug-old-systemd-kills-the-node.md)
+- [Three calls that cannot be served yet gave a false answer](bug-false-reasons-before-a-table-serves.md)
+- [`watch --exec` passed pages whose reader had failed](bug-exec-passed-failures-in-substitutions.md)
+- [Python's and TypeScript's clients gave up too soon, or waited for good](bug-clients-gave-up-or-stayed.md)
 - [A request is read while a probe sends it](request-is-read-while-a-probe-sends-it.md)
 - [A client reads revocations only at its start](client-reads-revocations-only-at-its-start.md)
 - [A session outgrows its queries by dropped tables](session-outgrows-its-queries-by-dropped-tables.md)
@@ -257,6 +302,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## DynamoDB's protocol
 
+- [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
 - [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)
 - [NextToken depends on the order of a map](next-token-depends-on-the-order-of-a-map.md)
 - [A LastEvaluatedKey is refused as a start](last-evaluated-key-is-refused-as-a-start.md)
@@ -290,6 +336,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Clocks, expiry and request ids
 
+- [Clocks that gained a little at a time expired live records](bug-clocks-that-gain.md)
 - [Bug 28: a fast clock failed the commands, and all changes of the catalog](bug-28-callers-wrong-clock.md)
 - [Bug 38: one fast clock stopped writes later, or ruined a table's name](bug-38-one-fast-clock.md)
 - [Bug 39: setting fast clocks right stopped all writes](bug-39-clocks-set-right.md)
@@ -309,6 +356,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Reboots, power cuts and planned stops
 
+- [A power cut in a slow sync made a sound disk a copy](bug-slow-sync-made-a-copy.md)
+- [The guard against resumed snapshots stopped sound majorities](bug-challenges-waited-for-the-dead.md)
 - [Bug 31: two reboots in turn beside a dead node stopped shards](bug-31-reboots-in-turn.md)
 - [Bug 32: a node that had just started promoted a dead voter](bug-32-dead-voter-promoted.md)
 - [Bug 33: shards that were made beside a dead node waited for it](bug-33-shards-made-beside-a-dead-node.md)
@@ -332,6 +381,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Old disks, restores of directories, and forks
 
+- [Base shards took the tokens of shards that a restore had lost](bug-tokens-of-lost-shards.md)
+- [A resumed snapshot from before a reboot undid confirmed writes](bug-snapshot-from-before-a-reboot.md)
 - [Bug 2: one old disk lost writes just after a removal](bug-02-old-disk-after-a-removal.md)
 - [Bug 3: history forked after restores and give-ups](bug-03-forks.md)
 - [Bug 4: a restore switched a unique index off](bug-04-unique-rebuild-fails.md)
@@ -438,6 +489,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Damaged and hung disks, and the storage engine
 
+- [One flipped bit in `log.end` stopped a node whose log was whole](bug-one-bad-sector-of-the-end-file.md)
+- [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
+- [A shard with a damaged replica waited for an operator (open)](bug-damaged-replica-waits.md)
+- [A bad sector in a small file kept its node down for good](bug-bad-sector-in-a-small-file.md)
 - [A node whose directory was deleted went on serving](bug-deleted-directory-goes-on-serving.md)
 - [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
 - [Bug 48: a node with a hung disk was never replaced](bug-48-hung-disk-counts-as-up.md)
@@ -489,6 +544,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Leaders, moves and the network
 
+- [A drain never ended beside the catalog's default of five](bug-drain-waits-for-five-catalog-replicas.md)
+- [A drain could end too soon, or be refused for a dropped table](bug-drain-ends-early-or-not-at-all.md)
 - [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
 - [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
@@ -520,6 +577,13 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Memory, overload and fairness
 
+- [Queries ran twice beside a dead and a slow follower](queries-run-twice-beside-a-slow-follower.md)
+- [The probes of many clients stopped the shards beside a starved node](probes-of-many-clients-stop-shards.md)
+- [Full pages beyond the capacity collapsed the cluster](full-pages-beyond-capacity-collapse.md)
+- [One frozen node at the peak stopped all pages, long after its return](frozen-node-at-the-peak-stops-all-pages.md)
+- [A crowd on a spread value got no page](crowd-on-a-spread-value-gets-no-page.md)
+- [A key with a rate never got a page of an index scan](bug-rate-starves-an-index-scan.md)
+- [One delete under kept totals made a commit of 80 MB](bug-delete-copies-long-numbers.md)
 - [Refused checks of a read key starve other keys](refused-checks-of-a-read-key-starve-other-keys.md)
 - [Bug 8: gRPC held memory that nobody counted](bug-08-strangers-by-grpc.md)
 - [Bug 11: refused changes filled the catalog](bug-11-refused-changes.md)
@@ -561,6 +625,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Credentials and the audit log
 
+- [A table's admin passed for the standby's follower](bug-table-admin-passes-for-the-follower.md)
+- [A key for the status saw records' keys](bug-status-key-sees-keys-in-a-failure.md)
+- [A key without feeds read every change by a scan](bug-scan-follows-without-the-right-to-feeds.md)
+- [An index's dry run passed the rate, the audit log and the memory limit](bug-dry-runs-pass-every-guard.md)
 - [A full disk leaves a change out of the audit log](full-disk-leaves-a-change-out-of-the-audit-log.md)
 - [Bug 6: a new API key replaced another after a give-up](bug-06-api-key-ids.md)
 - [Bug 10: a key kept itself from being revoked](bug-10-key-blocks-its-revocation.md)

@@ -22,6 +22,12 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Entry | Test | Not shown |
 |---|---|---|
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
+| Two machines are paused with their clocks | `TestAPausedMajorityCannotTellThatFromASilentThird` | |
+| A `ClientRequestToken` for other items | Two cases of `TestTheGoSDK` | |
+| An import is resumed late | `TestAnImportThatIsResumedLateGoesByItsRecords` | |
+| Two CSV files give a column two kinds | `TestTwoCSVFilesGiveAnOfflineTablesColumnOneKind` | |
+| An index takes another's cursor | `TestACursorIsRefusedByAnotherIndexOfTheSameOrder` | |
+| The four that were found by reading; paging by `after`; two primaries; unseen jumps and fast uptimes | None | The first four are not staged yet. The others cannot be told from correct runs. |
 
 ## Security
 
@@ -52,6 +58,10 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two failures hold up a busy unique index | `TestASourceThatHasJustFallenSilentHoldsUpNoNewLeader` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
+| A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
+| `chown` after a crash | `TestAChownAfterAPowerCutMakesNoCopy` | |
+| Long stalls beside a dead voter | `TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites` | |
+| A promoted standby refuses transactions | `TestAPromotedStandbyTakesNewTransactionsThoughTheBackupBeganAmidMany` | |
 | One bad sector | `TestABadSectorCostsOnlyItsOwnSpace` | |
 | A full disk beside a dead node | `TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestReadsAtAStandstillOutlastAReboot` | |
 | A false alarm of an assertion | `TestALoggedCommandThatFailsAnAssertionStopsNoNode` | |
@@ -71,6 +81,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
 | Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores. The reads that it counts are nearly all those of a check in `applyClaim` that releases lack, so it does not show the build's own. |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
+| A marked row waits for its stalled shard | `TestTheMarkOfAWriteThatWasNeverProposedStopsNoPage` | The other cases beside a stalled shard |
+| A rebuild ends walks | `TestAMoveInAnotherIndexOfTheSameOrderEndsNoWalkAtARebuild` | |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |
 | Billions of records are untried | None | No failure is known. |

@@ -1,0 +1,1 @@
+# Checks of the fixes after 0.2.0

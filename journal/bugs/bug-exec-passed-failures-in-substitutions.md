@@ -10,3 +10,5 @@
 **Cost.** Harmless lines such as `./load >"$(date +%F)"` must assign first. Functions and `case` need a script.
 
 **Tests.** `TestNoAcceptedLineHidesAFailure` puts a failing command into all 1,728 nestings of twelve forms, and runs those that are accepted. `TestALineIsRefusedIfTheShellWouldPassOverAFailureInIt` has the rest.
+
+**What a review found afterwards.** After an error in `$((…))`, bash drops the present command and reads the next line, in spite of `errexit`. The whole text now runs as one group.

@@ -33,7 +33,8 @@ With a compressed log, 48 of 666 changes had an equal row, and 36 a lower one. V
 | Apply it if its `before` is the present record | It would mend most, but a delete that comes ahead of its insert would be undone in silence. |
 | **The position has a mark for each of its key's changes in that event** | Chosen. A change that was held back for a unique value and then passed was never stored, so the reader adds the marks that it has seen. |
 
-A key that goes from A to B twice in one compressed transaction, at the same row of both statements, still passes for a repeat.
+A key that goes from A to B twice in one compressed transaction, at the same row of both statements, has one mark twice. We first let that pass for a repeat, and a review showed the wrong record.
+A replay goes on to where the key had been, so a repeat that is the key's last change in its event is now refused. That needs both in one input.
 
 ## Gaps
 

@@ -122,21 +122,8 @@ func (im *Import) Run(ctx context.Context, input io.Reader) (Counts, error) {
 }
 
 func (im *Import) read(ctx context.Context, input io.Reader, into chan<- *Change) error {
-	var marks passedMarks
-	return bulk.EachJSON(input, func(line int64, text []byte) error {
-		changes, err := formats[im.Format](text)
-		if errors.Is(err, errTruncated) {
-			return fmt.Errorf("line %d: %w", line, err)
-		} else if err != nil {
-			changes = []Change{{refusal: err}}
-		}
+	send := func(changes ...Change) error {
 		for _, c := range changes {
-			if c.line = line; c.refusal == nil {
-				c.refusal = c.prepare(im.Table)
-			}
-			if c.Marks != nil && c.key != "" {
-				marks.addTo(&c)
-			}
 			select {
 			case into <- &c:
 			case <-ctx.Done():
@@ -144,7 +131,28 @@ func (im *Import) read(ctx context.Context, input io.Reader, into chan<- *Change
 			}
 		}
 		return nil
+	}
+	var marks passedMarks
+	err := bulk.EachJSON(input, func(line int64, text []byte) error {
+		changes, err := formats[im.Format](text)
+		if errors.Is(err, errTruncated) {
+			return fmt.Errorf("line %d: %w", line, err)
+		} else if err != nil {
+			changes = []Change{{refusal: err}}
+		}
+		var earlier []Change
+		for i := range changes {
+			c := &changes[i]
+			if c.line = line; c.refusal == nil {
+				c.refusal = c.prepare(im.Table)
+			}
+			if c.Marks != nil && c.key != "" {
+				earlier = append(earlier, marks.addTo(c)...)
+			}
+		}
+		return send(append(earlier, changes...)...)
 	})
+	return cmp.Or(err, send(marks.end()...))
 }
 
 func (c *Change) prepare(table *api.Table) error {

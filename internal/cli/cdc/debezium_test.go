@@ -118,6 +118,20 @@ func TestAChangeThatWasHeldBackAndPassedIsSkippedWhenItComesAgain(t *testing.T) 
 	}
 }
 
+func TestARepeatIsRefusedUnlessItsReplayGoesOn(t *testing.T) {
+	for want, order := range [][]int{{1, 2, 1, 2}, {1, 2, 1}} {
+		var marks passedMarks
+		for line, at := range order {
+			c := recorded(t, "mysql-one-event")[at]
+			c.line = int64(line + 1)
+			marks.addTo(c)
+		}
+		if refused := marks.addTo(recorded(t, "mysql-one-event")[0]); len(refused) != want {
+			t.Errorf("of the changes %v, these are refused: %v", order, refused)
+		}
+	}
+}
+
 // In each file a key's last change is followed by the snapshot of a new connector. MySQL's log has been reset too.
 func TestAGapInTheLogIsNoticed(t *testing.T) {
 	for _, name := range []string{"postgres-after-a-gap", "mysql-after-a-gap"} {

@@ -39,8 +39,8 @@ const (
 	timeSlack = int64(time.Minute / time.Microsecond)
 	// rowDigits end the sequence of a change of MySQL's. Those before name the event of the log.
 	rowDigits = 10
-	// Beyond so many changes of a key, or so many keys, in one event, a change may be refused where it could be skipped.
-	maxMarks, maxMarkedKeys = 256, 1 << 16
+	// Beyond so many changes of a key in one event, a change may be refused where it could be skipped.
+	maxMarks = 256
 )
 
 var (
@@ -68,22 +68,6 @@ func (p Position) after(last Position) Position {
 		p.Marks = lastMarks(append(passed, p.Marks...))
 	}
 	return p
-}
-
-// passedMarks has each key's changes so far in one event of MySQL's log, in the order of an input.
-type passedMarks struct {
-	event string
-	byKey map[string][]string
-}
-
-// addTo gives a change the marks of those before it. If it is applied it has passed them, also the ones that were refused or
-// held back, so they may be skipped when they come again.
-func (m *passedMarks) addTo(c *Change) {
-	if m.byKey == nil || c.event() != m.event || len(m.byKey) == maxMarkedKeys {
-		m.event, m.byKey = c.event(), map[string][]string{}
-	}
-	c.Marks = lastMarks(append(m.byKey[c.key], c.Marks...))
-	m.byKey[c.key] = c.Marks
 }
 
 func lastMarks(marks []string) []string { return marks[max(len(marks)-maxMarks, 0):] }

@@ -38,7 +38,8 @@ func ToCommand(ctx context.Context, line string, stdout, stderr io.Writer) (Outl
 
 // Deliver lets the command finish its page after an interruption.
 func (c command) Deliver(ctx context.Context, page []byte) error {
-	cmd := exec.CommandContext(context.WithoutCancel(ctx), c.shell, "-ec", c.options+c.line)
+	// After an error in an expansion, such as $((2.5)), bash goes on with the next command of its input. So there is only one.
+	cmd := exec.CommandContext(context.WithoutCancel(ctx), c.shell, "-ec", c.options+"{ :; "+c.line+"\n\n}")
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(page), c.stdout, c.stderr
 	if err := cmd.Run(); err != nil {
 		return cmp.Or(ctx.Err(), fmt.Errorf("the command %q has failed: %w", c.line, err))

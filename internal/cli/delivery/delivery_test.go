@@ -61,6 +61,7 @@ func TestAPageIsSafeOnlyIfEveryStageOfItsCommandSucceeds(t *testing.T) {
 	for line, want := range map[string]bool{
 		"grep good": true, "grep bad": false, "cat | grep good | cat": true, "grep bad | cat": false, "cat | grep bad | cat": false,
 		"grep bad; echo done": false, "(grep bad | cat) | cat": false, "{ grep bad || true; } | cat": true,
+		"x=2.5; echo $((x + 1))\necho done": false, "grep good # a comment": true, "grep good <<E\ngood\nE": true, "grep bad && true": false,
 	} {
 		out, err := ToCommand(t.Context(), line, io.Discard, io.Discard)
 		if err != nil {

@@ -22,20 +22,24 @@ So an answer is safe only if it waits for somebody outside the pair, or the quer
 | **A clock that has been heard once goes on counting** | Chosen. Before, the next round went by its own majority again, and trusted a lease that the third had shown to be over. |
 
 **The rules.**
-- A login that the leader confirms by a round asks both followers. It uses its entry only when both have answered, or when the missing one times no lease that is still in use. If that takes twice the majority's time and a millisecond,
+- A login that the leader confirms by a round asks both followers. It uses its entry only when both have answered, or when the missing one has been silent since 2 s before every lease in use. If that takes twice the majority's time and a millisecond,
   it also asks the base shard, whose failure does not end it.
 - A login under a proviso stands only if the attester's clock has kept up with the caller's, to 200 ms, since a reading that is older than any lease. A gateway does not attest to its own logins. Otherwise the leader makes its round.
 - A caller that has seen either clock stop asks that leader for `consistent` pages for 2.5 s.
 
 `model/thirdclock.pml` holds, and breaks without any one of its four rules. One of those is easy to miss: the caller's earlier reading must count from when it was *asked for*, since its answer may have been held up by a pause.
 
+**A hole in the first version.** An outside test stalled the third for 0.4 s just before the pause, and got 16 stale logins of 16. The login waited for the third, heard it, and ignored its clock, since that had not been fresh when the lease began.
+That exception is there for pages, and the model had none. A login now goes by every clock that has answered its round. And a third that was late is awaited too, unless it had been silent for 2 s.
+`TestALoginAtAPausedMajorityGoesByAThirdThatHasBeenLate` failed without that.
+
 **What is left,** and `TestAPausedMajorityCannotTellThatFromASilentThird` stages both histories for the first two:
 - A page whose caller has no clock to hold the pair to: one by HTTP or gRPC at a node of the pair, one through a relay, or one of a client that has not asked that follower before, or cannot reach a follower. It can be stale for up to 2 s after the pause, until the third or the source is heard.
-- A login, if the third replica was already away when the lease began.
+- A login, if the third replica had been silent for 2 s when the lease began, and has not been heard since. That is so even if its caller has seen the pause.
 - A pause that takes the third or the caller too.
 
 **Cost.** A login by the leader's round takes the slower follower's time, and its round is not [thrifty](../speed/thrifty-replication.md). Such logins are those that arrive by HTTP at the leader's node, and a client's in its first two to three seconds.
-For about two seconds after a follower has died they also read their base shard. A login by HTTP at a follower's node has the other follower attest, which takes two messages more and no further hop. We did not time these on a quiet machine.
+For about four seconds after a follower has died, and up to two after it is back, they also read their base shard. A login by HTTP at a follower's node has the other follower attest, which takes two messages more and no further hop. We did not time these on a quiet machine.
 
 **Tests.** `TestALoginAtAPausedMajorityWaitsForTheThirdClockOrForItsSource`, `TestALoginDoesNotWaitLongForAThirdThatIsSilent`, `TestAPageGoesByAThirdClockThatWasHeardOnce`, `TestAnAnswerStandsOnlyIfItsAttestersClockHasKeptUpWithTheCallers`,
 `TestAWatchSeesEveryPauseWithinALeaseAndInventsNone`, and two planted bugs.

@@ -95,6 +95,29 @@ func TestALoginAtAPausedMajorityWaitsForTheThirdClockOrForItsSource(t *testing.T
 	}
 }
 
+// The last lease begins while the third is late, so the leader has only a stale reading of its clock.
+func TestALoginAtAPausedMajorityGoesByAThirdThatHasBeenLate(t *testing.T) {
+	t.Parallel()
+	const soon, late = 20 * time.Millisecond, 4 * time.Second
+	for name, c := range map[string]struct{ stall, back, heard time.Duration }{
+		"for a moment":            {time.Second, 0, soon},
+		"for a moment, and again": {time.Second, 0, late},
+		"for long":                {5 * time.Second, 200 * time.Millisecond, soon},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPausedPair(t, true)
+			p.isolate(0, c.stall)
+			for until := p.now + c.stall + c.back; p.now < until; p.sleep(min(until-p.now, 100*time.Millisecond)) {
+				p.finds()
+			}
+			if p.deleteAmidAPause(late, c.heard); p.finds() {
+				t.Error("the email still finds its account")
+			}
+		})
+	}
+}
+
 func TestALoginDoesNotWaitLongForAThirdThatIsSilent(t *testing.T) {
 	t.Parallel()
 	p := newPausedPair(t, true)
@@ -128,7 +151,7 @@ func TestAPausedMajorityCannotTellThatFromASilentThird(t *testing.T) {
 				p := newPausedPair(t, unique)
 				if unique {
 					p.isolate(0, time.Minute)
-					p.sleep(3 * time.Second)
+					p.sleep(5 * time.Second)
 				}
 				return p
 			}

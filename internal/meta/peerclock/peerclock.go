@@ -25,6 +25,8 @@ const (
 	freshFor = 250 * time.Millisecond
 	// Readings are usually of use for no longer than this, which is the length of a source lease.
 	usedFor = 2 * time.Second
+	// A peer that has been silent for this long is taken to be down, and no longer merely late.
+	awayAfter = 2 * time.Second
 
 	// Unknown is a time that has no bound.
 	Unknown = time.Duration(math.MaxInt64)
@@ -70,9 +72,9 @@ type peer struct {
 	askedAt, heardAt time.Duration
 	// Until then Readings may be in use that lack a fresh one of this peer.
 	missedUntil time.Duration
-	// Until timesUntil some may be in use that have a fresh one, and until restartedUntil some that have one of an earlier run.
-	timesUntil, restartedUntil time.Duration
-	chosen                     bool
+	// Until upUntil some may be in use that began while it was up, or during which it has been heard.
+	upUntil time.Duration
+	chosen  bool
 }
 
 func (p *peer) fresh(now time.Duration) bool { return p != nil && now-p.heardAt < freshFor }
@@ -96,9 +98,10 @@ func (c *Clocks) Hear(r Reading, round uint64, askedAt, now time.Duration) {
 	case round <= p.round:
 		return
 	case r.Run != p.Run:
-		p.missedUntil, p.restartedUntil = c.usedUntil, p.timesUntil
+		p.missedUntil = c.usedUntil
 	}
 	p.Reading, p.round, p.askedAt, p.heardAt = r, round, askedAt, now
+	p.upUntil = c.usedUntil
 	c.last = nil
 }
 
@@ -132,10 +135,12 @@ func (c *Clocks) InUse(now time.Duration) bool { return now < c.usedUntil }
 func (c *Clocks) Read(now time.Duration) *Readings {
 	c.usedUntil = now + usedFor
 	for i := range c.peers {
-		if p := &c.peers[i]; !p.fresh(now) {
+		p := &c.peers[i]
+		if !p.fresh(now) {
 			p.missedUntil = c.usedUntil
-		} else {
-			p.timesUntil = c.usedUntil
+		}
+		if now-p.heardAt < awayAfter {
+			p.upUntil = c.usedUntil
 		}
 	}
 	if c.last == nil {
@@ -176,10 +181,19 @@ func (r *Readings) Until(later Reading) time.Duration {
 // Elapsed returns the time from some Readings until a time on the leader's clock, by the fastest of the chosen peers.
 // It is Unknown if there is none, or if the Readings lack one's present run.
 func (c *Clocks) Elapsed(since *Readings, until time.Duration) time.Duration {
+	return c.elapsedBy(func(p *peer) bool { return p.chosen }, since, until)
+}
+
+// ElapsedByAll is Elapsed by every peer that has answered a round. One that was late when the Readings were taken makes it too long.
+func (c *Clocks) ElapsedByAll(round uint64, since *Readings, until time.Duration) time.Duration {
+	return c.elapsedBy(func(p *peer) bool { return p.round >= round }, since, until)
+}
+
+func (c *Clocks) elapsedBy(counts func(*peer) bool, since *Readings, until time.Duration) time.Duration {
 	longest, timed := time.Duration(0), false
 	for i := range c.peers {
 		p := &c.peers[i]
-		if !p.chosen {
+		if !counts(p) {
 			continue
 		}
 		passed := since.Until(p.Reading)
@@ -206,7 +220,7 @@ func (c *Clocks) AtLeast(since *Readings, until time.Duration) (longest time.Dur
 }
 
 // Missing yields the peers that a round has to wait for, if a pause of any two nodes is to show. There are none
-// once two that can time all Readings in use have answered. Nor does it wait for one that can time none of them.
+// once two that can time all Readings in use have answered. Nor does it wait for one that was down for all of them.
 func (c *Clocks) Missing(round uint64, now time.Duration) iter.Seq[api.NodeID] {
 	return func(yield func(api.NodeID) bool) {
 		witnesses := 0
@@ -216,7 +230,7 @@ func (c *Clocks) Missing(round uint64, now time.Duration) iter.Seq[api.NodeID] {
 			}
 		}
 		for i := 0; i < len(c.peers) && witnesses < 2; i++ {
-			if p := &c.peers[i]; now < p.timesUntil && (p.round < round || now < p.restartedUntil) && !yield(p.Node) {
+			if p := &c.peers[i]; now < p.upUntil && p.round < round && !yield(p.Node) {
 				return
 			}
 		}

@@ -73,6 +73,9 @@ func (t *term) Elapsed(since *peerclock.Readings, until time.Duration) time.Dura
 	if t.proviso.answering {
 		return max(t.proviso.elapsed(since), t.clocks.AtLeast(since, until))
 	}
+	if round := t.clocks.third.answering; round != 0 {
+		return max(t.clocks.ElapsedByAll(round, since, until), t.clocks.AtLeast(since, until))
+	}
 	return max(t.clocks.Elapsed(since, until), t.clocks.AtLeast(since, until))
 }
 

@@ -22,6 +22,8 @@ type thirdClock struct {
 	waiting  []thirdClockWait
 	late     int
 	timerSet bool
+	// answering is the round of the login that is being answered, or 0.
+	answering uint64
 }
 
 type thirdClockWait struct {
@@ -38,7 +40,7 @@ func (t *term) AwaitThirdClock(req *shard.Request, late func()) (then func(done 
 		now := t.Now()
 		lacks, unwell := t.lacksClock(round, now)
 		if !lacks {
-			done()
+			c.answer(round, done)
 			return
 		}
 		w := thirdClockWait{round: round, lateAt: now, req: req, late: late, done: done}
@@ -48,6 +50,14 @@ func (t *term) AwaitThirdClock(req *shard.Request, late func()) (then func(done 
 		c.waiting = append(c.waiting, w)
 		t.watchThirdClock()
 	}
+}
+
+// answer has Elapsed go by every clock that has answered a round. One that has just been late may make a lease seem
+// over. That would have a page check all its rows, but costs a login only one read.
+func (c *thirdClock) answer(round uint64, done func()) {
+	c.answering = round
+	defer func() { c.answering = 0 }()
+	done()
 }
 
 // lacksClock also reports whether one of those that are missing is known to be unwell.
@@ -69,7 +79,7 @@ func (t *term) releaseThirdClock() {
 		}
 		fifo.Pop(&c.waiting)
 		if c.late = max(c.late-1, 0); !first.req.Answered() {
-			first.done()
+			c.answer(first.round, first.done)
 		}
 	}
 }

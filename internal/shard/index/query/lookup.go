@@ -28,6 +28,9 @@ import (
 // confirmationPause is how often a lookup that has found no owner looks whether the shard is confirmed.
 const confirmationPause = 20 * time.Millisecond
 
+// nextLeasePause is how often a lookup that has found its lease over looks for a new one.
+const nextLeasePause = 100 * time.Millisecond
+
 // transferPause gives the changes of a transfer time to arrive, before a lookup that has met it begins again.
 const transferPause = time.Millisecond
 
@@ -88,16 +91,35 @@ func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) boo
 
 // lookUpInEntry takes the first way, if that is still open after the barrier.
 func (s *Server) lookUpInEntry(req *shard.Request, p plan) {
-	if answer := func() { s.lookUpAsLeader(req, p, true) }; !s.term.UnderProviso(req, answer) {
-		s.timedBarrier(req, p, answer)
+	if s.term.UnderProviso(req, func() { s.lookUpAsLeader(req, p, true) }) {
+		return
 	}
+	s.timedBarrier(req, p, func() {
+		holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
+		if len(holders) != 1 || s.answers(holders[0]) || !s.entries.LacksLeases() {
+			s.lookUpAsLeader(req, p, true)
+			return
+		}
+		// A follower that has just come back cannot time the lease. It can time the next, which even a stalled source's will get.
+		s.hedge(req, p)
+		s.env.After(nextLeasePause, func() {
+			if !req.Answered() {
+				s.lookUp(req, p)
+			}
+		})
+	})
 }
 
-// timedBarrier is the barrier of an answer that rests on a source lease. While its third clock is late, the lookup tries the second way.
+// timedBarrier is the barrier of an answer that rests on a source lease. It hedges while its third clock is late.
 func (s *Server) timedBarrier(req *shard.Request, p plan, done func()) {
-	p.hedges = true
-	then := s.term.AwaitThirdClock(req, func() { s.findOwner(req, p, s.state.Holders(p.Value), func() {}) })
+	then := s.term.AwaitThirdClock(req, func() { s.hedge(req, p) })
 	s.term.Barrier(req, func() { then(done) })
+}
+
+// hedge tries the second way, beside another. Only a hit ends the lookup.
+func (s *Server) hedge(req *shard.Request, p plan) {
+	p.hedges = true
+	s.findOwner(req, p, s.state.Holders(p.Value), func() {})
 }
 
 // A proviso will do for the barrier, since the holders are read from the log's state, which every later leader has too.

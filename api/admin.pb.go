@@ -914,7 +914,9 @@ type Demote struct {
 	// As in Demotion.
 	SavedAt string `protobuf:"bytes,2,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
 	// Without that: one for the Demotion's places.
-	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	Place string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	// A standby has been promoted, so the writes stop even beside a table that no backup has.
+	Succeeded     bool `protobuf:"varint,4,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,13 @@ func (x *Demote) GetPlace() string {
 		return x.Place
 	}
 	return ""
+}
+
+func (x *Demote) GetSucceeded() bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return false
 }
 
 // FollowKeys gives a standby the API keys of its backup, in place of those that came from there earlier. It needs `follower`.
@@ -3748,11 +3757,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"demoted_us\x18\x02 \x01(\x03R\tdemotedUs\x12,\n" +
 	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\x12'\n" +
 	"\rlast_stamp_ms\x18\x04 \x01(\x03H\x00R\vlastStampMs\x88\x01\x01B\x10\n" +
-	"\x0e_last_stamp_ms\"O\n" +
+	"\x0e_last_stamp_ms\"m\n" +
 	"\x06Demote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\x12\x14\n" +
-	"\x05place\x18\x03 \x01(\tR\x05place\"K\n" +
+	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1c\n" +
+	"\tsucceeded\x18\x04 \x01(\bR\tsucceeded\"K\n" +
 	"\n" +
 	"FollowKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\x12\x12\n" +

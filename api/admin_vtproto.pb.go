@@ -371,6 +371,7 @@ func (m *Demote) CloneVT() *Demote {
 	r.Epoch = m.Epoch
 	r.SavedAt = m.SavedAt
 	r.Place = m.Place
+	r.Succeeded = m.Succeeded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2085,6 +2086,9 @@ func (this *Demote) EqualVT(that *Demote) bool {
 		return false
 	}
 	if this.Place != that.Place {
+		return false
+	}
+	if this.Succeeded != that.Succeeded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4354,6 +4358,16 @@ func (m *Demote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Succeeded {
+		i--
+		if m.Succeeded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Place) > 0 {
 		i -= len(m.Place)
@@ -7377,6 +7391,9 @@ func (m *Demote) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Succeeded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10186,6 +10203,26 @@ func (m *Demote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Place = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Succeeded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Succeeded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

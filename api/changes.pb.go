@@ -500,7 +500,9 @@ type Change struct {
 	// The request id of the transaction that made the change, if any. All its changes have the same commit time.
 	Transaction string `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For a backup, from format 6 on: the request id and the digest of a stamped transaction, by which a standby knows its retries.
-	Receipt       []byte `protobuf:"bytes,196,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,196,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With that, from format 7 on: what a follower appends to it for a standby of that format.
+	ReceiptEnd    []byte `protobuf:"bytes,57,opt,name=receipt_end,json=receiptEnd,proto3" json:"receipt_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *Change) GetTransaction() string {
 func (x *Change) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Change) GetReceiptEnd() []byte {
+	if x != nil {
+		return x.ReceiptEnd
 	}
 	return nil
 }
@@ -1309,7 +1318,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\x06R\x03tie\"\xbe\x01\n" +
+	"\x03tie\x18\x02 \x01(\x06R\x03tie\"\xdf\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x10\n" +
@@ -1317,7 +1326,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12!\n" +
 	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\x12\x19\n" +
-	"\areceipt\x18\xc4\x01 \x01(\fR\areceipt\"\xf8\x01\n" +
+	"\areceipt\x18\xc4\x01 \x01(\fR\areceipt\x12\x1f\n" +
+	"\vreceipt_end\x189 \x01(\fR\n" +
+	"receiptEnd\"\xf8\x01\n" +
 	"\fFeedPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x17\n" +

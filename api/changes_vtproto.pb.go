@@ -157,6 +157,11 @@ func (m *Change) CloneVT() *Change {
 		copy(tmpBytes, rhs)
 		r.Receipt = tmpBytes
 	}
+	if rhs := m.ReceiptEnd; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReceiptEnd = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -570,6 +575,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if string(this.ReceiptEnd) != string(that.ReceiptEnd) {
 		return false
 	}
 	if this.Transaction != that.Transaction {
@@ -1324,6 +1332,15 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0x9a
+	}
+	if len(m.ReceiptEnd) > 0 {
+		i -= len(m.ReceiptEnd)
+		copy(dAtA[i:], m.ReceiptEnd)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReceiptEnd)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
@@ -2130,6 +2147,10 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	l = len(m.ReceiptEnd)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Transaction)
 	if l > 0 {
@@ -3568,6 +3589,37 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiptEnd = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transaction", wireType)

@@ -111,6 +111,8 @@ type Backup struct {
 	demotedUs int64
 	// callOffs is the manifest's count from before that was asked for.
 	callOffs int
+	// warnedOfSuccessor is when it last said that it could not demote the cluster.
+	warnedOfSuccessor time.Time
 
 	// mu guards these while segments are being read.
 	mu       sync.Mutex

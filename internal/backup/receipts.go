@@ -1,9 +1,9 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -70,7 +70,7 @@ func (f *follower) giveEarlierReceipts(ctx context.Context, t followed) error {
 			return nil
 		}
 		key, err := schema.WriteKey(t.Table, f.writeOf(t, c))
-		if checks = append(checks, f.receiptCheck(t, key, c.Receipt)); err != nil || len(checks) < receiptsAtOnce {
+		if checks = append(checks, f.receiptCheck(t, key, slices.Concat(c.Receipt, c.ReceiptEnd))); err != nil || len(checks) < receiptsAtOnce {
 			return err
 		}
 		return send()
@@ -85,5 +85,8 @@ func (f *follower) giveEarlierReceipts(ctx context.Context, t followed) error {
 }
 
 func (f *follower) receiptCheck(t followed, key, receipt []byte) *api.WriteRequest {
-	return &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_CHECK, Key: keys.Document(t.Key, key), Receipt: bytes.Clone(receipt), Follower: f.secret}
+	if !f.checksEras {
+		receipt = receipt[:min(len(receipt), schema.ReceiptBytes)]
+	}
+	return &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_CHECK, Key: keys.Document(t.Key, key), Receipt: receipt, Follower: f.secret}
 }

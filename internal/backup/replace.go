@@ -25,6 +25,8 @@ func (f *follower) mayBegin(view *topology.View, m *archive.Manifest) error {
 	switch {
 	case m.Cluster == view.Cluster:
 		return fmt.Errorf("%v has a backup of this very cluster; give --addr of the cluster that is to be the standby", f.store)
+	case topology.WasPromoted(view.Role()):
+		return errors.New("this cluster has been promoted, and takes writes; to make it a standby again, run `ledgerline demote` there first")
 	case following.GetPromoting() && !calledOffSince(following, m):
 		return errors.New("this standby is being promoted; if that was interrupted, run `ledgerline promote` again")
 	case demotion != nil && demotion.SavedAt == "":

@@ -190,7 +190,7 @@ func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error)
 			p.last[string(shorten(key))] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Key), bytes.Clone(c.Record)}
 		}
 		if p.receipt != nil && len(c.Receipt) > 0 {
-			p.receipt(key, bytes.Clone(c.Receipt))
+			p.receipt(key, slices.Concat(c.Receipt, c.ReceiptEnd))
 		}
 	}
 	return nil

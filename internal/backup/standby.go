@@ -81,6 +81,8 @@ type follower struct {
 	hasTokens bool
 	// gaveReceipts has the ids of the tables for which giveEarlierReceipts has succeeded.
 	gaveReceipts sync.Map
+	// warnedOfSuccessor is when it last said that another standby has been promoted.
+	warnedOfSuccessor time.Time
 }
 
 func newFollower(c *client.Client, s store.Store, m *archive.Manifest, options FollowOptions) *follower {
@@ -276,6 +278,10 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 		return fmt.Errorf("the backup at %v ends at %s, but the standby has already had its changes up to %s", f.store,
 			archive.Moment(m.ThroughUs), archive.Moment(begunUs))
 	}
+	if next := m.Successor; next != nil && next.Cluster != view.Cluster && !f.promoting && time.Since(f.warnedOfSuccessor) >= repeatWarning {
+		f.warnedOfSuccessor = time.Now()
+		f.Warn(fmt.Errorf("%s, so this standby gets none of its writes; have it follow that cluster's backup", describeSuccessor(m)))
+	}
 	// A revocation must not wait for a long restore.
 	if err := f.followKeys(ctx, m); err != nil {
 		return err
@@ -314,7 +320,7 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 			return asTakeover(err)
 		}
 		if moves {
-			if err := f.noteWithTokens(ctx, &api.StandbyStep{CutUs: toUs, AheadUs: m.MayBeAheadUs(toUs)}, toUs); err != nil {
+			if err := f.noteWithTokens(ctx, &api.StandbyStep{CutUs: toUs, AheadUs: aheadUs(m, toUs)}, toUs); err != nil {
 				return err
 			}
 		}
@@ -324,6 +330,18 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 	}
 	f.Reached(time.UnixMicro(m.ThroughUs))
 	return nil
+}
+
+// aheadUs is as in api.ReachedCut. The cuts of a cluster that has been demoted or succeeded go on, but say nothing of the one that takes the writes.
+func aheadUs(m *archive.Manifest, cutUs int64) int64 {
+	ahead := m.MayBeAheadUs(cutUs)
+	if m.DemotedUs != 0 {
+		ahead = max(ahead, cutUs-m.DemotedUs)
+	}
+	if m.Successor != nil {
+		ahead = max(ahead, cutUs-m.Successor.CutUs)
+	}
+	return ahead
 }
 
 func (f *follower) needsMending(view *topology.View) bool {

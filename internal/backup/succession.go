@@ -46,10 +46,10 @@ func updateManifest(ctx context.Context, s store.Store, change func(*archive.Man
 	}
 }
 
-func demote(ctx context.Context, b *Backup, view *topology.View, savedAt string) error {
+func demote(ctx context.Context, b *Backup, view *topology.View, savedAt string, succeeded bool) error {
 	d := &api.Demote{Epoch: view.Role().GetEpoch(), SavedAt: savedAt}
 	if savedAt == "" && version.Has(view.Format, version.CheckedStandbys) {
-		d.Place = b.Place
+		d.Place, d.Succeeded = b.Place, succeeded
 	}
 	return alter(ctx, b.client, &api.AlterRequest{Change: &api.AlterRequest_Demote{Demote: d}})
 }
@@ -89,8 +89,12 @@ func (b *Backup) heedRole(ctx context.Context, view *topology.View) error {
 	if err != nil || stored.Successor == nil {
 		return cmp.Or(err, store.ErrChanged)
 	}
-	if err := demote(ctx, b, view, ""); err != nil {
-		return fmt.Errorf("%s, but this one could not be demoted: %w", describeSuccessor(stored), err)
+	if err := demote(ctx, b, view, "", true); err != nil { // The writes that it goes on taking must still be saved.
+		if time.Since(b.warnedOfSuccessor) >= repeatWarning {
+			b.warnedOfSuccessor = time.Now()
+			b.Warn(fmt.Errorf("%s, but this one could not be demoted: %w; trying again", describeSuccessor(stored), err))
+		}
+		return nil
 	}
 	b.Warn(fmt.Errorf("%s, so this one has been demoted and takes no more writes; run `ledgerline demote` to save the last of them, "+
 		"or `ledgerline promote` here if that was only a trial", describeSuccessor(stored)))

@@ -26,7 +26,7 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, place string, 
 	b.callOffs = b.manifest.CallOffs
 	view, err := readCatalog(ctx, c)
 	if err == nil {
-		err = demote(ctx, b, view, "")
+		err = demote(ctx, b, view, "", false)
 	}
 	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
 		return time.Time{}, err
@@ -48,7 +48,7 @@ func Demote(ctx context.Context, c *client.Client, s store.Store, place string, 
 		err = b.Cut(ctx)
 	}
 	if err == nil {
-		err = demote(ctx, b, view, place)
+		err = demote(ctx, b, view, place, false)
 	}
 	if err != nil {
 		return unfinished(err)

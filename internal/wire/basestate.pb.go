@@ -2300,7 +2300,9 @@ type StoredChange struct {
 	// The request id of its transaction, if any.
 	Transaction []byte `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The digest of that transaction, if it is stamped. A part that found no record has a row just for this. From format 6 on.
-	Digest        []byte `protobuf:"bytes,196,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,196,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With that, from format 7 on.
+	TokenUse      *TokenUse `protobuf:"bytes,197,opt,name=token_use,json=tokenUse,proto3" json:"token_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2373,6 +2375,13 @@ func (x *StoredChange) GetTransaction() []byte {
 func (x *StoredChange) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *StoredChange) GetTokenUse() *TokenUse {
+	if x != nil {
+		return x.TokenUse
 	}
 	return nil
 }
@@ -3233,14 +3242,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aCapture\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
-	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\xb1\x01\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\xea\x01\n" +
 	"\fStoredChange\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
 	"\apatched\x18\x05 \x01(\bR\apatched\x12!\n" +
 	"\vtransaction\x18\xc3\x01 \x01(\fR\vtransaction\x12\x17\n" +
-	"\x06digest\x18\xc4\x01 \x01(\fR\x06digest\"\xf8\x02\n" +
+	"\x06digest\x18\xc4\x01 \x01(\fR\x06digest\x127\n" +
+	"\ttoken_use\x18\xc5\x01 \x01(\v2\x19.ledgerline.wire.TokenUseR\btokenUse\"\xf8\x02\n" +
 	"\bCaptured\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
 	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
@@ -3414,29 +3424,30 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	20, // 48: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
 	43, // 49: ledgerline.wire.Pulled.trail:type_name -> ledgerline.v1.TrailEntry
 	22, // 50: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	25, // 51: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	24, // 52: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
-	44, // 53: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
-	45, // 54: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
-	44, // 55: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
-	45, // 56: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
-	24, // 57: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
-	44, // 58: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
-	20, // 59: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	29, // 60: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	46, // 61: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	29, // 62: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	47, // 63: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	48, // 64: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	48, // 65: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 66: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 67: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	43, // 68: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	35, // 51: ledgerline.wire.StoredChange.token_use:type_name -> ledgerline.wire.TokenUse
+	25, // 52: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	24, // 53: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
+	44, // 54: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
+	45, // 55: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
+	44, // 56: ledgerline.wire.Floor.trimmed:type_name -> ledgerline.v1.ChangeRank
+	45, // 57: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 58: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	44, // 59: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 60: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 61: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	46, // 62: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 63: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	47, // 64: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	48, // 65: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	48, // 66: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 67: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 68: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	43, // 69: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

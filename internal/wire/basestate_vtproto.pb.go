@@ -820,6 +820,7 @@ func (m *StoredChange) CloneVT() *StoredChange {
 	r := new(StoredChange)
 	r.Version = m.Version
 	r.Patched = m.Patched
+	r.TokenUse = m.TokenUse.CloneVT()
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2315,6 +2316,9 @@ func (this *StoredChange) EqualVT(that *StoredChange) bool {
 		return false
 	}
 	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if !this.TokenUse.EqualVT(that.TokenUse) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5019,6 +5023,18 @@ func (m *StoredChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenUse != nil {
+		size, err := m.TokenUse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -6651,6 +6667,10 @@ func (m *StoredChange) SizeVT() (n int) {
 	}
 	l = len(m.Digest)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokenUse != nil {
+		l = m.TokenUse.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -12671,6 +12691,42 @@ func (m *StoredChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Digest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 197:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenUse == nil {
+				m.TokenUse = &TokenUse{}
+			}
+			if err := m.TokenUse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

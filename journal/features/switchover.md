@@ -19,7 +19,7 @@ The clusters share only the manifest, which is replaced by compare-and-swap. So 
 | No right to write there | `promote` warns, and goes on. | Refusing: the bucket may be read-only just when it is needed. |
 | When a note no longer counts | Once the cluster has been a standby and been promoted, or an operator has taken it back by its ID. | At any change of the role: `promote --without-backup` on the old side would then end it. |
 | A `demote` that is still running at a call-off | The manifest counts call-offs, and a run claims every write only at the count that it began with. Each run raises the epoch, which fails a call-off that is under way. | Noting the demotion's time as called off: after an interrupted call-off, `demote` could never succeed again. |
-| Older programs | They drop the new fields when they save, and the manifest keeps its format. | A new format: a promotion would stop the old side's last cuts, which step 9 needs. |
+| Older programs | The manifest has a new format only while it names a successor. Step 9 then needs the new `demote`. | Keeping the format came first, and an old `backup` erased the note. A new format for every manifest would stop the follower of a standby that is upgraded second. |
 
 This narrows the time with two primaries and does not close it. An old side that reaches neither the bucket nor its `backup` cannot know. Closing it would take a
 lease from the bucket for every write, and then the bucket's outage would stop the primary.

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
@@ -199,4 +201,48 @@ func TestAPromotedStandbyTakesTheRetriesOfItsOwnClients(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWritesToOneRecordOfManyShardsStopNoTransactionAfterAPromotion(t *testing.T) {
+	p := smallPair(t)
+	p.check(p.Table("wide").Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 64}))
+	for n := range 50 {
+		p.transactsByToken("", fmt.Sprint(n), strings.Replace(increment(1), "accounts", "wide", 1))
+	}
+	p.cut()
+	p.check(p.standby.followOnce(p.place, ""))
+	promoted, err := p.promote(backup.PromoteOptions{})
+	if p.check(err); !promoted.TokensFrom.IsZero() {
+		t.Errorf("tokens are refused until %v", promoted.TokensFrom)
+	}
+}
+
+func TestAReceiptSaysWhenItsTokenWasUsed(t *testing.T) {
+	p := smallPair(t)
+	p.check(p.standby.followOnce(p.place, ""))
+	p.transactsByToken("", "used", increment(1))
+	p.cut()
+
+	// The change is made to say that the token's ten minutes are over.
+	m, err := archive.Load(t.Context(), p.place)
+	p.check(err)
+	file := &m.Copies[0].Files[len(m.Copies[0].Files)-1]
+	changes, err := file.Read(t.Context(), p.place)
+	if p.check(err); len(changes) != 1 {
+		t.Fatalf("the last file has %v", changes)
+	}
+	call, timeMs := schema.SplitReceiptEnd(slices.Concat(changes[0].Receipt, changes[0].ReceiptEnd))
+	if time.Since(time.UnixMilli(timeMs)).Abs() > 5*time.Minute {
+		t.Fatalf("the receipt has the time %d", timeMs)
+	}
+	changes[0].ReceiptEnd = schema.ReceiptEnd(call+1, timeMs-(11*time.Minute).Milliseconds())
+	var aged archive.Buffer
+	aged.Add(changes[0])
+	*file, err = aged.Write(t.Context(), p.place, "accounts", archive.Changes)
+	p.check(errors.Join(err, m.Save(t.Context(), p.place)))
+
+	_, err = p.promote(backup.PromoteOptions{})
+	p.check(err)
+	p.standby.transactsByToken("", "used", increment(1))
+	p.standby.counts(1, 2)
 }

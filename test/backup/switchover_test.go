@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
 func lossNamedIn(refusal string) string {
@@ -281,4 +283,43 @@ func TestAStandbyWhosePromotionWasLeftUnfinishedFollowsAgainAfterACallOff(t *tes
 	_, err := p.standby.promoteHere("")
 	p.refused(err, "has called the switch off")
 	p.check(p.standby.followOnce(p.place, ""))
+}
+
+func TestNoFollowerBeginsOnAPromotedClusterEvenWithoutItsTables(t *testing.T) {
+	p := smallPair(t)
+	p.check(p.standby.followOnce(p.place, ""))
+	_, err := p.standby.promoteHere("")
+	p.check(err)
+	p.check(p.standby.Table("accounts").Drop(t.Context()))
+	p.refused(p.standby.followOnce(p.place, ""), "has been promoted")
+	follow := &api.FollowBackup{Epoch: p.standby.view().Role().Epoch, Following: &api.Following{Backup: 1, Follower: 1}}
+	_, err = p.standby.Alter(t.Context(), &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})
+	p.refused(err, "has been promoted")
+}
+
+func TestAnOldSideStopsBesideAnOfflineTableAndItsOtherStandbyFallsBehind(t *testing.T) {
+	p := smallPair(t)
+	second := newRig(t, local.Config{Nodes: 1})
+	p.check(p.standby.followOnce(p.place, ""))
+	_, err := p.run("table", "create", "archive", "--key", "id", "--shards", "1", "--offline")
+	p.check(err)
+	_, err = p.standby.promoteHere("")
+	p.check(err)
+	promoted := time.Now()
+	if p.cut(); p.takesWrites() {
+		t.Fatal("both sides take writes")
+	}
+	if m := p.backup.Manifest(); m.Successor == nil || m.Format <= 3 {
+		t.Errorf("version 0.2.0 would save a manifest of format %d without its successor", m.Format)
+	}
+	_, err = p.run("table", "open", "archive")
+	p.refused(err, "has been demoted")
+	_, err = backup.Demote(t.Context(), p.Client, p.place, p.place.String(), backup.Options{})
+	p.refused(err, "no backup has table")
+
+	p.check(second.followOnce(p.place, ""))
+	age := time.Since(promoted)
+	if lag := second.Table("accounts").GetAll(t.Context(), client.Fields{"id": 1})[0].Lag; lag < age {
+		t.Errorf("%v after the promotion, another standby has a lag of %v", age, lag)
+	}
 }

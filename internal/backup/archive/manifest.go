@@ -31,7 +31,8 @@ const (
 	manifestName = "manifest.json"
 	// Version 0.1.0 takes only the first format. It would save a manifest of data format 5 without the parts that it does not know.
 	// For the same reason a manifest of data format 6 has the third.
-	firstFormat, datedFormat, erasFormat = 1, 2, 3
+	// It has the fourth only while it names a successor or fast times, so that version 0.2.0 can go on with any other.
+	firstFormat, datedFormat, erasFormat, successorFormat = 1, 2, 3, 4
 	// A copy's files go into a list once the manifest has so many. In the third format its lists do too.
 	listedFiles = 64
 )
@@ -212,7 +213,7 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 		return nil, damaged(s, manifestName, "its checksum is wrong")
 	}
 	m := &Manifest{stored: sealed}
-	if err := json.Unmarshal(body, m); err != nil || m.Format < firstFormat || m.Format > erasFormat || slices.Contains(m.Copies, nil) {
+	if err := json.Unmarshal(body, m); err != nil || m.Format < firstFormat || m.Format > successorFormat || slices.Contains(m.Copies, nil) {
 		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
 	}
 	if m.Format == firstFormat {
@@ -236,6 +237,9 @@ func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 	}
 	if slices.ContainsFunc(m.Copies, func(c *Copy) bool { return c.Eras != 0 }) || len(m.APIKeys) > 0 || m.DemotedUs != 0 || m.Promoted != nil {
 		m.Format = erasFormat
+	}
+	if m.Format = min(m.Format, erasFormat); m.Successor != nil || len(m.Fast) > 0 {
+		m.Format = successorFormat
 	}
 	for _, c := range m.Copies {
 		if err := c.shorten(ctx, s, m.Format >= erasFormat); err != nil {

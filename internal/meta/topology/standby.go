@@ -11,6 +11,11 @@ import (
 // Role returns nil unless the cluster has been a standby, or been demoted.
 func (v *View) Role() *api.Role { return v.Shard(api.CatalogShard).GetRole() }
 
+// WasPromoted reports whether a cluster takes writes by a promotion of either kind. No follower may begin there, whatever tables it has.
+func WasPromoted(role *api.Role) bool {
+	return role.GetEpoch() != 0 && role.Following == nil && role.Demotion == nil
+}
+
 // LastCutUs returns the latest cut that all of a standby's tables have, or 0 if there is none.
 func LastCutUs(f *api.Following) int64 {
 	if cuts := f.GetCuts(); len(cuts) > 0 {

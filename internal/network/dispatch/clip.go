@@ -31,7 +31,7 @@ func clipRecords(reply *api.NativeReply) {
 	}
 	if page := reply.Changes; page != nil {
 		for _, c := range page.Changes {
-			clip(&c.Key, &c.Record, &c.Old, &c.Receipt)
+			clip(&c.Key, &c.Record, &c.Old, &c.Receipt, &c.ReceiptEnd)
 		}
 		clipPosition(page.To)
 		for _, start := range page.Starts {

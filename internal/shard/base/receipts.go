@@ -31,7 +31,7 @@ func (b *branch) addReceipt(w *write) {
 	if c.Capture == nil {
 		w.slot.parts.AddCapture()
 	}
-	c.Capture.Change.Digest = b.step.Digest
+	c.Capture.Change.Digest, c.Capture.Change.TokenUse = b.step.Digest, b.step.TokenUse
 }
 
 // keepReceipt makes the commit of a follower's check store the other cluster's result in place of its own. A retry
@@ -42,8 +42,16 @@ func (l *leader) keepReceipt(w *write) {
 		return
 	}
 	c := w.commit
-	c.Request = w.slot.arena.keep(appendRequest(w.slot.arena, l.table, &api.WriteRequest{RequestId: id.Bytes(), Stamped: true}, w.key))
-	c.Fingerprint, c.Digest, c.PackResult = 0, digest, false
+	request := w.slot.arena.keep(appendRequest(w.slot.arena, l.table, &api.WriteRequest{RequestId: id.Bytes(), Stamped: true}, w.key))
+	if call, timeMs := schema.SplitReceiptEnd(w.Receipt); timeMs != 0 && l.mayUse(version.CheckedStandbys) {
+		// A cut's receipts come in no order, and this one must not take the place of a later use of its token.
+		var kept wire.IdempotencyRecord
+		if wire.MustReread(&kept, readResult(l.space, []uint64{l.newestEpochNumber()}, request)); kept.TokenUse.GetTimeMs() > timeMs {
+			return
+		}
+		c.TokenUse = &wire.TokenUse{Call: call, TimeMs: timeMs}
+	}
+	c.Request, c.Fingerprint, c.Digest, c.PackResult = request, 0, digest, false
 }
 
 // lastStampMs returns the latest stamp of any write that the records show and that may yet be repeated, or 0.
@@ -64,7 +72,7 @@ func (l *leader) callsBefore(ask *api.ShardChangesRequest) *api.TakenCalls {
 	for _, epoch := range l.state.Epochs {
 		decided = idtime.Union(decided, epoch.Spans)
 	}
-	return idtime.JoinCalls(idtime.OrUnlisted(l.takenCalls(decided), decided), schema.WithoutReceipts(l.table))
+	return idtime.JoinCalls(idtime.OrUnlisted(l.takenCalls(decided, idtime.MaxCalls), decided), schema.WithoutReceipts(l.table))
 }
 
 // takenElsewhere refuses a single write without a result, if the cluster that the table has followed may have made it.

@@ -100,15 +100,14 @@ func (f *resultFinder) takenIDs() *wire.IdTimes {
 			break
 		}
 	}
-	f.taken = &wire.IdTimes{TakenCalls: f.takenCalls(spans)}
+	f.taken = &wire.IdTimes{TakenCalls: f.takenCalls(spans, 2*idtime.MaxCalls/len(f.table.Ranges)+8)}
 	f.taken.Spans, f.taken.EarlyIds = idtime.Bound(f.withOtherStamps(spans), early, most)
 	return f.taken
 }
 
-// takenCalls lists the stamped writes whose results are kept, unless they are too many. It takes the times of all decided ids.
-func (f *resultFinder) takenCalls(decided idtime.Spans) *api.TakenCalls {
+// takenCalls lists the stamped writes whose results are kept, unless they are more than most. It takes the times of all decided ids.
+func (f *resultFinder) takenCalls(decided idtime.Spans, most int) *api.TakenCalls {
 	var calls [][]byte
-	most := 2*idtime.MaxCalls/len(f.table.Ranges) + 8
 	for _, epoch := range f.state.Epochs {
 		// Their results are kept under no time, and so come first in an epoch.
 		f.space.Scan(idempotencyKey(nil, epoch.Number, nil), idempotencyKey(nil, epoch.Number+1, nil), false, func(key, _ []byte) bool {

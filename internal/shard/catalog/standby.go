@@ -59,6 +59,8 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 		return nil
 	case c.Epoch != old.GetEpoch():
 		return roleChanged()
+	case topology.WasPromoted(old):
+		return api.Errorf(api.Error_INVALID, "this cluster has been promoted, and takes writes; run `ledgerline demote` there first")
 	}
 	role := e.role()
 	if next.Cuts, next.ApplyingUs, next.WholeInEra = nil, 0, 0; next.Backup == role.Following.GetBackup() {
@@ -82,6 +84,8 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	role := l.ahead.Role()
 	demotion := role.GetDemotion()
+	tables := slices.DeleteFunc(l.ahead.TablesWithDropped(), (*api.Table).GetDropping)
+	unsaved := slices.IndexFunc(tables, (*api.Table).GetRestoring)
 	newPlace := c.GetPlace() != "" && !slices.Contains(demotion.GetPlaces(), c.Place)
 	switch {
 	case role.GetFollowing() != nil:
@@ -94,13 +98,13 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 		return nil
 	case c.GetEpoch() != role.GetEpoch():
 		return roleChanged()
+	case unsaved >= 0 && (!c.GetSucceeded() || c.SavedAt != ""):
+		return api.Errorf(api.Error_INVALID, "no backup has table %q, since it is offline or being restored; finish that or drop it first", tables[unsaved].Name)
 	case demotion != nil && c.GetSavedAt() != "":
 		e.role().Demotion.SavedAt = c.SavedAt
 		return nil
 	case demotion == nil:
-		if err := l.stopWrites(e); err != nil {
-			return err
-		}
+		l.stopWrites(e, tables)
 	}
 	role = e.role()
 	if role.Epoch++; newPlace {
@@ -109,17 +113,15 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	return nil
 }
 
-func (l *leader) stopWrites(e *edit) *api.Error {
-	tables := slices.DeleteFunc(l.ahead.TablesWithDropped(), (*api.Table).GetDropping)
-	if at := slices.IndexFunc(tables, (*api.Table).GetRestoring); at >= 0 {
-		return api.Errorf(api.Error_INVALID, "no backup has table %q, since it is offline or being restored; finish that or drop it first", tables[at].Name)
-	}
+// stopWrites passes over the tables that serve nobody. Those cannot be opened while the cluster is demoted.
+func (l *leader) stopWrites(e *edit, tables []*api.Table) {
 	for _, t := range tables {
-		e.table(t.Id).Standby = &api.StandbyTable{}
+		if !t.Restoring {
+			e.table(t.Id).Standby = &api.StandbyTable{}
+		}
 	}
 	e.role().Demotion = &api.Demotion{SinceUs: l.term.ClusterTime().UnixMicro()}
 	l.term.Log().Info("cluster demoted")
-	return nil
 }
 
 // promote changes all tables in one command, so that no crash leaves some of them following.
@@ -199,13 +201,14 @@ func (l *leader) untilAllLogged(promoted bool) func() *api.Error {
 func (l *leader) checkRole(req *api.AlterRequest) *api.Error {
 	follower := cmp.Or(req.Follower, req.GetCreateTable().GetOrigin().GetFollower())
 	addsTable := req.GetCreateTable() != nil && l.ahead.TableNamed(req.GetCreateTable().Name) == nil
+	opensTable := req.GetFinishRestore() != nil && l.ahead.TableNamed(req.GetFinishRestore().Table).GetRestoring()
 	switch {
 	case follower != 0 && !l.follows(follower), follower == 0 && req.GetFollowKeys() != nil:
 		return roleChanged()
 	case addsTable && follower == 0 && l.ahead.Role().GetFollowing() != nil:
 		const text = "this cluster is a standby, and makes no table of its own; make table %q in the other cluster"
 		return api.Errorf(api.Error_INVALID, text, req.GetCreateTable().Name).Because(api.Error_STANDBY)
-	case (addsTable || req.GetCreateApiKey() != nil) && l.ahead.Role().GetDemotion() != nil:
+	case (addsTable || opensTable || req.GetCreateApiKey() != nil) && l.ahead.Role().GetDemotion() != nil:
 		return api.Errorf(api.Error_INVALID, "this cluster has been demoted; make the change in the other one").Because(api.Error_STANDBY)
 	}
 	return nil

@@ -139,6 +139,9 @@ func (r *Reader) decode(key, row []byte) *api.Change {
 	switch {
 	case r.bare && len(stored.Digest) > 0:
 		c.Receipt = schema.Receipt(stored.Transaction, stored.Digest)
+		if use := stored.TokenUse; use != nil {
+			c.ReceiptEnd = schema.ReceiptEnd(use.Call, use.TimeMs)
+		}
 	case r.bare:
 	case stored.Patched:
 		c.Old = patch.Patch(stored.Old).Apply(nil, c.Record)

@@ -17,5 +17,6 @@ A power cut that leaves garbage in that very sector therefore counts as damage u
 
 **Not fixed: `chown -R` after a crash.** It leaves each file with a new change time, its old time of writing, and sound bytes. So does a restore in place of a snapshot from the last seconds.
 That node counts as a copy, and after a power cut of all machines the cluster waits for `adopt`. To go on without it would lose a write that only it and a second old disk had.
+`TestAChownAfterAPowerCutMakesNoCopy` is expected to fail.
 
 **Tests.** `TestOneBadPageOfTheEndFileCastsNoDoubtOnAWholeLog` and `TestDamageToTheLastFrameAndToTheOnlySlotIsReported`. The spare has a planted bug. The outside test passes, with its control.

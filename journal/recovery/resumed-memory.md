@@ -68,6 +68,7 @@ that cut heals and another begins. The first rule believes the challenger's own 
 to wait after every reboot beside a dead node, which left two reboots in turn stuck for good. docs/promises.md lists both.
 
 Stalls of over 2 s, with under 2 s between them, still keep a node out of the shards in which a dead partner has its vote.
+`TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites` is expected to fail.
 
 ## Asking the hypervisor
 

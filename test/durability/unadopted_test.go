@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 	"github.com/ledgerline/ledgerline/internal/sys/needs"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // copyAll takes a backup of every node while the cluster is down.
@@ -276,14 +277,40 @@ func TestAChownAfterAStopOrTheDeathOfTheProcessMakesNoCopy(t *testing.T) {
 			stop(node)
 		}
 		for _, n := range l.Nodes() {
-			must(t, filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, err error) error {
-				return errors.Join(err, os.Chown(path, os.Getuid(), os.Getgid()))
-			}))
+			chownAll(t, n.Dir)
 		}
 		l.restart(a, b, c)
 		l.awaitStatus(healthy)
 		l.verify()
 	}
+}
+
+func chownAll(t *testing.T, dir string) {
+	must(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, os.Chown(path, os.Getuid(), os.Getgid()))
+	}))
+}
+
+// It leaves the files as a restore in place would.
+func TestAChownAfterAPowerCutMakesNoCopy(t *testing.T) {
+	l := newLab(t, 3, 100)
+	dir := l.Nodes()[a].Dir
+	if !fingerprint.DatesChanges(dir) {
+		t.Skip("the log has no deadlines on this file system")
+	}
+	l.write(1)
+	l.PowerOff(a)
+	if datadir.IsCopy(dir) {
+		t.Fatal("the power cut alone makes a copy")
+	}
+	// A write that was slow has a later deadline.
+	var broken error
+	for began := time.Now(); broken == nil && time.Since(began) < 30*time.Second; time.Sleep(100 * time.Millisecond) {
+		if chownAll(t, dir); datadir.IsCopy(dir) {
+			broken = errors.New("the directory counts as a copy")
+		}
+	}
+	xfail.Known(t, "a chown after a power cut makes a copy", broken)
 }
 
 func needChangeTimes(t *testing.T) {

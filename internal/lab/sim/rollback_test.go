@@ -2,10 +2,12 @@ package sim
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // The leader shows the resumed machine that it was rolled back, and dies before it can send it the write again.
@@ -125,6 +127,22 @@ func TestStallsBesideADeadNodeStopOnlyTheirOwnWrites(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The stall is long enough for the third to have returned, and taken a write that a snapshot lacks. Stalls that follow each other closely leave no time to serve.
+func TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 3)
+	w.machines[2].stopAndWait()
+	w.sleep(5 * time.Second)
+	const stall = 2500 * time.Millisecond
+	w.machines[0].process.freeze(stall)
+	w.sleep(stall)
+	var broken error
+	if w.allCommit(1500*time.Millisecond, "after the stall"); w.err != nil && strings.Contains(w.err.Error(), "commits nothing") {
+		broken, w.err = w.err, nil
+	}
+	xfail.Known(t, "a long stall beside a dead voter costs two seconds more", broken)
 }
 
 // snapshotWithMemory returns a function that stops a machine, and sets its disk and its marker back to this moment.

@@ -1,37 +1,39 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
 )
 
 // deletionTime is allowed for a program to finish. If it is removing the whole directory, nothing must be put back into that.
 const deletionTime = time.Second
 
-// saveDeletedFiles returns the log's FileGone. It stops the node unless the rest of the directory is still there.
-func (n *node) saveDeletedFiles() func(path string, putBack func() error) {
+// saveDeletedFiles returns the log's FileGone. Unless the whole directory has gone, it lets the run end in order even if it fails.
+// That flushes the engine, whose memory may have the last copies.
+func (n *node) saveDeletedFiles() func(path string, putBack func() error) error {
 	dir := n.dataDir.LogDir()
-	before, _ := os.Stat(dir) // Without it, no directory is the same.
-	isStillThere := func() bool {
-		now, _ := os.Stat(dir)
-		_, err := os.Stat(filepath.Join(dir, fingerprint.Name))
-		return err == nil && os.SameFile(before, now)
-	}
-	return func(path string, putBack func() error) {
-		for began := time.Now(); isStillThere() && time.Since(began) < deletionTime; {
+	before, _ := os.Stat(dir) // Without it, no folder is the same.
+	return func(path string, putBack func() error) error {
+		for began := time.Now(); n.dataDir.IsInPlace() && time.Since(began) < deletionTime; {
 			time.Sleep(deletionTime / 100)
 		}
-		if !isStillThere() {
-			n.Fatal(fmt.Errorf("%s has been deleted or moved; see \"A lost disk\" in docs/recovery.md", dir))
-		} else if err := n.withRoom(putBack); err != nil {
-			n.Fatal(fmt.Errorf("%s has been deleted or replaced, and cannot be put back: %w", path, err))
-		} else {
-			n.Log.Error("another program has deleted or replaced files of the Raft log; the node has put them back, and starts again. "+
-				"Keep clean-ups of *.log out of the data directory", "first", path)
+		if !n.dataDir.IsInPlace() {
+			err := fmt.Errorf("%s has been deleted or moved; see \"A lost disk\" in docs/recovery.md", n.Dir)
+			n.Fatal(err)
+			return err
 		}
+		if now, err := os.Stat(dir); err == nil && !os.SameFile(before, now) {
+			return fmt.Errorf("another folder has taken the place of %s; put this node's own back", dir)
+		}
+		if err := n.withRoom(putBack); err != nil {
+			return fmt.Errorf("%s has been deleted or replaced, and cannot be put back: %w", path, err)
+		}
+		n.Log.Error("another program has deleted, replaced or cut files of the Raft log; the node has put back what it could, and starts again. "+
+			"Keep clean-ups and rotations of logs out of the data directory", "first", path)
+		labelled := n.dataDir.LabelParts()
+		_ = n.fingerprint.Renew() // This fails if the files that it had prepared are gone too.
+		return errors.Join(labelled, n.fingerprint.Renew())
 	}
 }

@@ -163,7 +163,7 @@ func (n *node) keepFingerprintFresh(ctx context.Context, logs *raftlog.Store) {
 		case <-logs.NearlyFull():
 			_ = n.fingerprint.Prepare() // The renewal tries again.
 		case <-renewals.C:
-			logs.Suspect() // The watch sees no file go that another machine deletes, or whose directory is mounted over.
+			logs.Suspect("") // The watch sees no file go that another machine deletes, or whose directory is mounted over.
 			if durable := logs.Durable(); durable != renewedAt && n.renewFingerprint() {
 				renewedAt = durable
 			}

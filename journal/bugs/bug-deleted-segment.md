@@ -10,7 +10,13 @@
 The log then compares its open files with their names, before it confirms anything more. Every 5 s it does so anyway, for other systems and for a directory that is mounted over.
 
 Merely to stop would destroy the last copies, if the same clean-up ran on every machine. So the node waits a second, copies the lost files back from their descriptors, and starts again.
-If the fingerprint has gone too, or the directory is another, it stops as before.
+It also restores the folder, its label, the mark of the first segment and the fingerprint. If the node's whole directory has gone, it stops as before.
+
+**Our first fix made one case worse.** It took a missing fingerprint for the loss of the whole directory, and ended the process at once. A tester ran `rm log/*` on all three machines, and 100 of 100 writes were gone,
+which version 0.2.0 would have flushed at its next stop. Now only the lock file and the identity decide that, and any other failure ends the run in order, which flushes the engine.
+
+The same tester emptied a segment, as logrotate's `copytruncate` does, and the node confirmed writes behind the hole. The check now also covers each segment's size and the last one's header, and follows any writer's close.
+Those bytes cannot be put back, so the node flushes its state and starts again as damaged.
 
 An `fstat` at each sync would be simpler. It would miss the older segments, and on recent kernels it makes the next write dirty the inode.
 
@@ -18,4 +24,4 @@ An `fstat` at each sync would be simpler. It would miss the older segments, and 
 
 **Not covered.** Files of `data/` that are deleted. The log has their latest changes, and the next start finds the damage.
 
-**Tests.** `TestALogConfirmsNothingToAFileThatIsGoneAndPutsItBack`, and `TestNodesPutBackTheLogsThatACleanUpDeletes` on real processes. The outside test passes, with its control.
+**Tests.** `TestALogConfirmsNothingToAFileThatIsGoneAndPutsItBack`, `TestALogConfirmsNothingOnceASegmentIsEmptied`, and `TestNodesPutBackTheLogsThatACleanUpDeletes` on real processes. The outside test passes, with its control.

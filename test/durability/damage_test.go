@@ -220,13 +220,17 @@ func TestANodeStopsIfItsDirectoryIsDeletedWhileItRuns(t *testing.T) {
 // The clean-up runs on every machine, so the open files are the last copies. No write before or after it may be lost.
 func TestNodesPutBackTheLogsThatACleanUpDeletes(t *testing.T) {
 	l := newLab(t, 3, 100)
-	l.write(10)
-	for _, node := range l.Nodes() {
-		segments, err := filepath.Glob(filepath.Join(node.Dir, "log", "*.log"))
-		must(t, err)
-		for _, path := range segments {
-			must(t, os.Remove(path))
+	for _, pattern := range []string{"log/*.log", "log/*", "log"} {
+		l.write(10)
+		for _, node := range l.Nodes() {
+			paths, err := filepath.Glob(filepath.Join(node.Dir, pattern))
+			must(t, err)
+			for _, path := range paths {
+				eventually(t, func() error { return os.RemoveAll(path) }) // The node may make a file meanwhile.
+			}
 		}
+		l.write(1)
+		l.awaitStatus(healthy)
 	}
 	l.write(10)
 	for _, node := range []int{a, b, c} {

@@ -107,6 +107,13 @@ func Open(dir, name string) (*Dir, error) {
 // Close unlocks the directory.
 func (f *Dir) Close() { _ = f.lock.Close() }
 
+// IsInPlace reports whether the directory that was opened is still under its path, and has not been emptied.
+func (f *Dir) IsInPlace() bool {
+	held, err := f.lock.Stat()
+	named, _ := os.Stat(f.path(lockFile))
+	return err == nil && os.SameFile(held, named) && (f.has(identityFile) || f.has(identityFile+copySuffix))
+}
+
 // Blank reports whether the directory has yet to join a cluster.
 func (f *Dir) Blank() bool { return f.Cluster == 0 }
 

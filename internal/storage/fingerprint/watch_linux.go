@@ -11,14 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const namesLost = unix.IN_DELETE | unix.IN_MOVE | unix.IN_MOVE_SELF
+const harms = unix.IN_DELETE | unix.IN_MOVE | unix.IN_MOVE_SELF | unix.IN_CLOSE_WRITE
 
 // Watch has a fingerprint renewed as soon as anyone opens it. A backup's fingerprint therefore stops fitting before the
 // node acknowledges another write, and a node that nobody copies pays only for one system call at each sync.
 type Watch struct {
-	renew, nameLost func()
-	events          *os.File
-	watching        sync.WaitGroup
+	renew    func()
+	suspect  func(name string)
+	events   *os.File
+	watching sync.WaitGroup
 
 	// mu is held from taking an event until the renewal is durable, so that Settle does not return in between.
 	mu     sync.Mutex
@@ -27,17 +28,17 @@ type Watch struct {
 }
 
 // Watch calls renew whenever the fingerprint has been opened, until Close. The kernel tells only of programs on this
-// machine, and not of those that read a snapshot of the volume. It calls nameLost whenever a file in the fingerprint's
-// directory or the one above has been deleted or renamed, or one of those directories has.
-func (f *File) Watch(renew, nameLost func()) (*Watch, error) {
+// machine, and not of those that read a snapshot of the volume. It calls suspect whenever a file in the fingerprint's
+// directory or the one above has been deleted, renamed, or closed by a writer. The name is empty if it may be any.
+func (f *File) Watch(renew func(), suspect func(name string)) (*Watch, error) {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("inotify_init1", err)
 	}
-	w := &Watch{renew: renew, nameLost: nameLost, fd: fd, events: os.NewFile(uintptr(fd), "inotify")}
+	w := &Watch{renew: renew, suspect: suspect, fd: fd, events: os.NewFile(uintptr(fd), "inotify")}
 	// Each renewal makes a new file, so it is the directory that is watched.
 	dir := filepath.Dir(f.path)
-	for path, mask := range map[string]uint32{dir: unix.IN_OPEN | namesLost, filepath.Dir(dir): namesLost} {
+	for path, mask := range map[string]uint32{dir: unix.IN_OPEN | harms, filepath.Dir(dir): harms} {
 		if _, err := unix.InotifyAddWatch(fd, path, mask); err != nil {
 			return nil, errors.Join(os.NewSyscallError("inotify_add_watch", err), w.events.Close())
 		}
@@ -62,35 +63,33 @@ func (f *File) Watch(renew, nameLost func()) (*Watch, error) {
 func (w *Watch) Settle() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var found findings
+	opened := false
 	for {
 		n, err := unix.Read(w.fd, w.buffer[:])
 		if err != nil { // No event is left, or the watch is closed.
 			break
 		}
-		found.add(w.buffer[:n])
+		opened = w.take(w.buffer[:n]) || opened
 	}
-	if found.nameLost {
-		w.nameLost()
-	}
-	if found.opened {
+	if opened {
 		w.renew()
 	}
 }
 
-// findings are what some inotify events show. If events were dropped, anything may have happened.
-type findings struct{ opened, nameLost bool }
-
-func (f *findings) add(events []byte) {
+// take reports whether some inotify events show that the fingerprint was opened. If events were dropped, anything may have happened.
+func (w *Watch) take(events []byte) (opened bool) {
 	for len(events) > 0 {
 		var event unix.InotifyEvent
 		size, _ := binary.Decode(events, binary.NativeEndian, &event) // The kernel returns only whole events.
 		end := size + int(event.Len)
 		name, dropped := string(bytes.TrimRight(events[size:end], "\x00")), event.Mask&unix.IN_Q_OVERFLOW != 0
-		f.opened = f.opened || dropped || event.Mask&unix.IN_OPEN != 0 && (name == Name || name == SpareName)
-		f.nameLost = f.nameLost || dropped || event.Mask&namesLost != 0
+		opened = opened || dropped || event.Mask&unix.IN_OPEN != 0 && (name == Name || name == SpareName)
+		if dropped || event.Mask&harms != 0 {
+			w.suspect(name)
+		}
 		events = events[end:]
 	}
+	return opened
 }
 
 // Close ends the watch. Settle then does nothing.

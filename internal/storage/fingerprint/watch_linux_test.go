@@ -18,7 +18,7 @@ func watched(t *testing.T, f *File) (*Watch, *atomic.Int32) {
 			t.Error(err)
 		}
 		renewals.Add(1)
-	}, func() {})
+	}, func(string) {})
 	must(t, err)
 	t.Cleanup(func() { must(t, w.Close()) })
 	return w, &renewals

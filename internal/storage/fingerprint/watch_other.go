@@ -8,7 +8,7 @@ import "errors"
 type Watch struct{}
 
 // Watch fails on this system.
-func (*File) Watch(_, _ func()) (*Watch, error) { return nil, errors.ErrUnsupported }
+func (*File) Watch(func(), func(string)) (*Watch, error) { return nil, errors.ErrUnsupported }
 
 // Settle does nothing.
 func (*Watch) Settle() {}

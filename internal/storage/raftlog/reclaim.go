@@ -126,6 +126,7 @@ func (s *Store) drop(dropped []*segment) error {
 	if err := errors.Join(err, s.directory.markFirst(numbers[len(numbers)-1]+1)); err != nil {
 		return err
 	}
+	s.first.Store(numbers[len(numbers)-1] + 1)
 	// The first segment ever has no mark.
 	if err := s.directory.fs.Remove(s.directory.name(numbers[0], firstSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -14,6 +14,7 @@ func (s *Store) recover(mustExist bool) error {
 	if err != nil {
 		return err
 	}
+	s.first.Store(first)
 	recorded, err := s.end.open(s.directory)
 	if err != nil {
 		return err

@@ -56,8 +56,8 @@ type Config struct {
 	// Without it, a power cut in the first writes can make the log count as Rewritten.
 	VoidDeadline bool
 	// FileGone, unless nil, is called before the store fails with ErrFileGone. If the directory is still the log's own,
-	// it should call putBack, which saves the files.
-	FileGone func(path string, putBack func() error)
+	// it should call putBack, which saves the files. An error that it returns becomes the failure instead.
+	FileGone func(path string, putBack func() error) error
 	// Now, unless nil, reads the clock by which the file system dates changes, for Rewritten. Without it,
 	// writes get no deadlines.
 	Now func() time.Time
@@ -76,7 +76,7 @@ type Store struct {
 	segmentBytes int
 	retainBytes  int64
 	shorten      func() bool
-	fileGone     func(path string, putBack func() error)
+	fileGone     func(path string, putBack func() error) error
 	damage       []error  // what Open found
 	outlived     bool     // see GapsOutlived
 	found        position // where Open found the log to end
@@ -89,6 +89,8 @@ type Store struct {
 	backlog  atomic.Int64
 	appended atomic.Uint64
 	dropping sync.Mutex
+	// first is the number that the first segment should have.
+	first atomic.Uint32
 	// suspected is set by Suspect.
 	suspected atomic.Bool
 

@@ -199,7 +199,8 @@ func TestABusyLargeRecordTakesSomeWritesAndTransactionsAndRefusesTheRestInTime(t
 	for began := s.Now(); s.Now() < began+2*timeout; {
 		hold := s.Hold(commits(s.home("ann")))
 		for range 8 {
-			kind, c := "writes", (*call)(nil)
+			var c *call
+			kind := "writes"
 			if n++; draw.IntN(3) == 0 {
 				c = s.write("ann", increment("ann"))
 			} else {

@@ -408,3 +408,19 @@ func TestAStarvedNodeStaysSickBesideAPeerThatIsBusyWithTheShardsOfADeadOne(t *te
 		t.Error("it stays sick once it has its CPU again")
 	}
 }
+
+func TestANodeThatIsStarvedBesideAnOverloadedPeerAndADeadOneFallsSick(t *testing.T) {
+	for share, want := range map[float64][]api.NodeID{0.2: {2}, 0.9: nil} {
+		w := newWard(3)
+		w.expect(t, 5*time.Second)
+		w.nodes[2].delay = time.Hour
+		busy, other := w.nodes[0], w.nodes[1]
+		busy.late, busy.cpuShare, other.cpuShare = 100*time.Millisecond, 0.95, share
+		busy.SetStrained(true)
+		w.run(2 * time.Second)
+		other.late = 100 * time.Millisecond
+		if sick := slices.DeleteFunc(w.run(time.Second), func(id api.NodeID) bool { return id == 3 }); !slices.Equal(sick, want) {
+			t.Errorf("with %v of its CPU for node 2, nodes %v were sick", share, sick)
+		}
+	}
+}

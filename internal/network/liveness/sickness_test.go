@@ -424,3 +424,20 @@ func TestANodeThatIsStarvedBesideAnOverloadedPeerAndADeadOneFallsSick(t *testing
 		}
 	}
 }
+
+func TestANodeThatRunsInBurstsIsFoundStarvedAndRestsThoughAPeerGoesDown(t *testing.T) {
+	w := newWard(3)
+	w.expect(t, 5*time.Second)
+	starved := w.nodes[1]
+	starved.late = 150 * time.Millisecond
+	for tick := 0; !starved.Sick(); tick++ {
+		starved.cpuShare = []float64{0.1, 0.1, 0.35}[tick%3]
+		if w.run(Interval / 2); tick > 10 {
+			t.Fatal("it is not found to be starved")
+		}
+	}
+	starved.late, w.nodes[2].delay = 0, time.Hour
+	if w.run(rest); !starved.Sick() {
+		t.Error("it would take leaderships back at once")
+	}
+}

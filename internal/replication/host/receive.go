@@ -46,6 +46,10 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: refusal})
 		return
 	}
+	if leader := h.betterLeader(id, req); leader != 0 {
+		respond(&wire.Reply{Error: h.sendOn(id, leader)})
+		return
+	}
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
 		respond(h.refusal(id, req, err))
@@ -68,13 +72,29 @@ func (h *Host) refusal(id api.ShardID, req *wire.Request, overloaded *api.Error)
 		return &wire.Reply{Error: overloaded}
 	case h.stuck.Load():
 		return &wire.Reply{Error: h.tryElsewhere()}
-	case leader == 0, leader == h.cfg.Node:
+	case leader == h.cfg.Node, leader == 0 && !h.sick.Load():
 		return &wire.Reply{Error: overloaded, Leader: leader}
 	default:
-		redirect := replica.NotLeader(id, leader)
-		redirect.Avoid = h.sick.Load()
-		return &wire.Reply{Error: redirect}
+		return &wire.Reply{Error: h.sendOn(id, leader)}
 	}
+}
+
+// betterLeader returns the node to which a sick one's replica would send a client, or 0, if its lane is too far behind to say so.
+// That lane needs what time it has for the log.
+func (h *Host) betterLeader(id api.ShardID, req *wire.Request) api.NodeID {
+	if !h.sick.Load() || req.NextHop != 0 || h.workerOf(id).lane.Delay() < shard.TickInterval {
+		return 0
+	}
+	if leader := h.terms.Leader(id); leader != h.cfg.Node {
+		return leader
+	}
+	return 0
+}
+
+func (h *Host) sendOn(id api.ShardID, leader api.NodeID) *api.Error {
+	redirect := replica.NotLeader(id, leader)
+	redirect.Avoid = h.sick.Load()
+	return redirect
 }
 
 func (h *Host) tryElsewhere() *api.Error {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -128,6 +129,14 @@ func TestAnOverloadedNodeSaysWhoLeads(t *testing.T) {
 	follower.overload()
 	if follower.Submit(ownShard, write, nil, func(r *wire.Reply) { reply = r }); reply.Error.Code != api.Error_NOT_LEADER || reply.Error.Leader != 2 {
 		t.Errorf("a follower says %v", reply)
+	}
+	follower.sick.Store(true)
+	follower.now += time.Second
+	follower.workers[0].lane.MeasureDelay()
+	reply = nil
+	follower.workers[0].admission = admission.New(admission.DefaultShedAfter, 1)
+	if follower.Submit(ownShard, write, nil, func(r *wire.Reply) { reply = r }); !reply.GetError().GetAvoid() || reply.Error.Leader != 2 {
+		t.Errorf("without its lane, a sick follower says %v", reply)
 	}
 	leader := newLeading(t, 1)
 	leader.overload()

@@ -133,6 +133,8 @@ const (
 
 // The features of format 7.
 const (
+	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
+	LastingCursors Feature = Format7
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
 	RankedIncarnations Feature = Format7
 	// SpareExtents has each slot of the log's end file say twice where the log ends.
@@ -141,6 +143,8 @@ const (
 	AssumedIndexes Feature = Format7
 	// CacheAudits has `index verify` name the values whose cached rows are not the stored ones.
 	CacheAudits Feature = Format7
+	// EarlierCalls tells a backup which stamped writes came before it, so that a promoted standby refuses only their repeats.
+	EarlierCalls Feature = Format7
 	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
 	FeedStarts Feature = Format7
 	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.

@@ -323,7 +323,8 @@ func (s *Server) answerPage(req *shard.Request, p plan, whole page) {
 		if refusal.Code == api.Error_NOT_CURRENT {
 			refusal.LagMs = whole.lag.Milliseconds()
 		}
-		req.Fail(refusal)
+		// A leader that has been replaced lacks its successor's moves, and would take that one's cursors for crossed.
+		s.term.Barrier(req, func() { req.Fail(refusal) })
 		return
 	}
 	answer, err := s.answerOf(whole, p.Plan)
@@ -417,6 +418,7 @@ func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.R
 		switch {
 		case reply.Error.GetCode() == api.Error_SHARD_GONE:
 			gone()
+		case reply.Error != nil && p.hedges:
 		case reply.Error != nil:
 			req.Fail(reply.Error)
 		case req.Reserve(s.env.Rand(), reply.SizeVT()):

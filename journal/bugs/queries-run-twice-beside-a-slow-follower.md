@@ -6,8 +6,8 @@
 
 **The cause.** The client asked the slow follower for an attestation, threw the leader's answer away when that was late, and asked again. Nothing remembered that.
 
-**The fix.** Once an answer has been thrown away, the client asks those two followers for no attestation for 2 s (`dispatch/attest.go`). To keep the answer and wait would not do, since a late attestation has a clock beyond the proviso's bound. [The decision](../cluster/work-does-not-grow-with-the-wait.md) has the runs.
+**The fix.** Once an answer has been thrown away, the client asks those two followers for no attestation for 5 s (`dispatch/attest.go`). To keep the answer and wait would not do, since a late attestation has a clock beyond the proviso's bound. [The decision](../cluster/work-does-not-grow-with-the-wait.md) has the runs.
 
-**The cost.** For those 2 s, that client's lookups at those nodes take the leader's round, which is two more hops.
+**The cost.** For those 5 s, that client's lookups at those nodes take the leader's round, which is two more hops.
 
 **Tests.** `TestQueriesDoNotEachRunTwiceBesideFollowersThatAreLate`.

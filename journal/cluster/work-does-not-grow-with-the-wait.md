@@ -21,7 +21,7 @@ An outside test of e3f7414d made three nodes collapse in four ways, and found a 
 | A shared page with tokens | Made again for 128 askers after 100 ms | Only at a relay, and after four times the usual page besides. Over buckets, for eight after a second. |
 | A window with pages under way | A further page every 10 ms | Up to 160 ms, and none while one is at the gate |
 | A client's probes | Every 5 to 25 ms for each shard | A tenth of its calls, and a few for each call |
-| An attestation that is late | Every query ran twice | One in 2 s does. |
+| An attestation that is late | Every query ran twice | One in 5 s does. |
 | A relay that is out | The call waited to its deadline | It goes to the value's shard, but never for mere slowness. |
 
 ## The options
@@ -39,6 +39,9 @@ Calls overtake each other here, and some wait on purpose. So the receiver drops 
 
 With a fixed gate the lane stays full, and admission, which counts requests, refuses the cheap with the costly. With the host withholding CPU, the narrow gate then refused some of 400 pages a second on nodes that had time to spare.
 So it narrows only if lookups are what keeps the lane behind.
+
+A second outside test then closed the gate with 60 pages a second that waited for a locked record, and another table's pages on that lane were refused. So each table has a gate of its own
+(`TestReadsThatAreStuckHoldUpNoOtherTablesPages`). Beyond about 3,400 stuck rows a second, the costly pages of the same table on that lane still wait and are refused.
 
 **The crowd.** We were wrong three times here.
 
@@ -68,3 +71,16 @@ In the simulation, a call to a shard without a majority made 46 tries among 64 c
 
 The runs fall into two kinds. While the starved node counts as sick, it leads nothing and all is answered. When it does not, it leads shards, falls behind with its log, and elections follow.
 That happened when its peer was busy, and when the whole machine stalled so often that no node stood out.
+
+A trace of the starved node's judgement showed why. Among noise it must be late for a second with little CPU, and one tick above a quarter began that count anew. Once found, it ended its rest as the peer went down.
+Both are mended. A peer that is strained now counts as at most 10 ms late, and a sick node whose lane is behind sends clients on without that lane.
+**We could not show that these help.** By then the host withheld 20 to 54% of the CPU, and the starved node could not even follow. At 4,000 calls a second, 256 clients had 2, 2, 1, 21 and 5% answered as these changes went in, and 4 clients 14 and 81%. With e3f7414d it was 7% and 0%. 2,000 clients had none, in one run.
+
+**Four times the capacity,** with about 40% withheld, so that the capacities are too low. No run fell, and all was answered in the next.
+
+| Call | Capacity | Answered at four times that |
+|---|--:|--:|
+| `create`, by the Go client | 15,680 | 121% |
+| `create`, by HTTP | 6,000 | 133% |
+| `list`, by the Go client, which could not send it all | 33,600 | 155% |
+| `list`, by HTTP | 10,552 | 109% |

@@ -24,7 +24,7 @@ const (
 	attestationSlack = 2 * time.Millisecond
 	// The answer is thrown away after as long again, and this much more.
 	attestationPatience = 25 * time.Millisecond
-	shunFor, restFor    = 5 * time.Second, 2 * time.Second
+	shunFor, restFor    = 5 * time.Second, 5 * time.Second
 )
 
 // inquiry is one query's business with the followers. Links and the timer may keep it after the call has ended.

@@ -368,8 +368,12 @@ func (e env) ClusterTime() time.Time      { return e.r.set.ClusterTime() }
 
 func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 
+func (e env) gate() *sched.Gate {
+	return e.r.set.Lane.Gates.Of(uint64(e.View().Shard(e.r.shard).GetTable()))
+}
+
 func (e env) FanOut(req *shard.Request, rows int, work func()) {
-	gate := e.r.set.Lane.Gate
+	gate := e.gate()
 	req.Timeline.Await(shard.AwaitsShards, e.r.set.Lane)
 	gate.Join(req.AtGate(e, rows, func(hold sched.Hold) {
 		if req.Answered() {
@@ -436,12 +440,12 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	}
 	e.r.countLoad(req)
 	parent.Timeline.Await(shard.AwaitsShards, e.r.set.Lane)
-	var hold sched.Hold
+	gate, hold := e.gate(), sched.Hold{}
 	if !e.r.set.Caller.IsOut(to) { // A call that only waits for a leader is no load.
-		hold = e.r.set.Lane.Gate.Hold(req.Rows())
+		hold = gate.Hold(req.Rows())
 	}
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
-		e.r.set.Lane.Gate.Release(hold)
+		gate.Release(hold)
 		if e.resume() {
 			e.Charge(parent, func() { done(reply) })
 		}

@@ -25,7 +25,7 @@ const (
 	refuseAfter = time.Second
 )
 
-// Gate bounds the rows that a lane's lookups are reading at other shards. Accounts take turns at it.
+// Gate bounds the rows that a lane's lookups of one table are reading at other shards. Accounts take turns at it.
 type Gate struct {
 	// Limit is how many rows close it.
 	Limit int
@@ -64,16 +64,6 @@ type Hold struct{ rows, period int }
 // NewGate makes a gate. Post must run a function soon, in an event of its own.
 func NewGate(clock Clock, post func(func())) *Gate {
 	return &Gate{Limit: gateRows, clock: clock, post: post}
-}
-
-// Fit takes the usual time of a round trip between the cluster's nodes, and whether lookups keep the lane behind.
-func (g *Gate) Fit(trip time.Duration, behind bool) {
-	most := gateRows + int(gateRows*trip/gateRoundTrip)
-	if behind {
-		g.Limit = max(g.Limit*3/4, most/narrowest)
-	} else {
-		g.Limit = min(g.Limit+most/widenSteps, most)
-	}
 }
 
 // Hold counts rows in. It never waits, since they belong to a request that has been admitted.
@@ -152,4 +142,44 @@ func (g *Gate) Tick() {
 		refuse()
 	}
 	g.wake()
+}
+
+// Gates are a lane's, one for each table. Reads can be stuck, as at a record that a transaction has locked, and must then hold up no other table's.
+type Gates struct {
+	lane  *Lane
+	limit int
+	// inUse has those that have had holds or entrants since the last Tick.
+	inUse []tableGate
+}
+
+type tableGate struct {
+	*Gate
+	table uint64
+}
+
+// Of returns a table's gate. It may be kept for as long as it has a hold or an entrant.
+func (all *Gates) Of(table uint64) *Gate {
+	for _, g := range all.inUse {
+		if g.table == table {
+			return g.Gate
+		}
+	}
+	g := NewGate(all.lane, all.lane.PostUrgent)
+	g.Limit, all.inUse = all.limit, append(all.inUse, tableGate{g, table})
+	return g
+}
+
+// Tick takes the usual time of a round trip between the cluster's nodes, and whether lookups keep the lane behind.
+func (all *Gates) Tick(trip time.Duration, behind bool) {
+	most := gateRows + int(gateRows*trip/gateRoundTrip)
+	if behind {
+		all.limit = max(all.limit*3/4, most/narrowest)
+	} else {
+		all.limit = min(all.limit+most/widenSteps, most)
+	}
+	for _, g := range all.inUse {
+		g.Limit = all.limit
+		g.Tick()
+	}
+	all.inUse = slices.DeleteFunc(all.inUse, func(g tableGate) bool { return len(g.lines) == 0 && g.held == [2]int{} })
 }

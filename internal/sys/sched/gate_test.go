@@ -17,34 +17,36 @@ func (d *diary) page(account uint64, name string, holds *[]Hold) Entrant {
 
 func TestCostlyPagesWaitForTheRowsOfEarlierOnesAndAccountsTakeTurns(t *testing.T) {
 	d := newDiary()
+	gate := d.Gates.Of(1)
 	var holds []Hold
 	for range 100 {
-		d.Gate.Join(d.page(1, "crowd", &holds))
+		gate.Join(d.page(1, "crowd", &holds))
 	}
-	d.Gate.Join(d.page(2, "other", &holds))
+	gate.Join(d.page(2, "other", &holds))
 	if len(holds) != 2 {
 		t.Fatalf("%d pages have begun, and two fill the gate", len(holds))
 	}
 	for i, next := range []string{"crowd", "other", "crowd", "crowd"} {
-		d.Gate.Release(holds[i])
+		gate.Release(holds[i])
 		d.turn(t, next, "flush")
 	}
 }
 
 func TestAGateIsNotClosedForGoodByCallsThatGetNoAnswer(t *testing.T) {
 	d := newDiary()
+	gate := d.Gates.Of(1)
 	var holds []Hold
-	stuck := d.Gate.Hold(gateRows)
-	d.Gate.Join(d.page(1, "page", &holds))
+	stuck := gate.Hold(gateRows)
+	gate.Join(d.page(1, "page", &holds))
 	for ; len(holds) == 0; d.clock.now += 50 * time.Millisecond {
-		if d.Gate.Tick(); d.clock.now > 2*holdPeriod {
+		if gate.Tick(); d.clock.now > 2*holdPeriod {
 			t.Fatal("the page still waits")
 		}
 		d.Turn()
 	}
-	d.Gate.Release(stuck)
+	gate.Release(stuck)
 	for range 3 {
-		d.Gate.Join(d.page(1, "page", &holds))
+		gate.Join(d.page(1, "page", &holds))
 	}
 	if len(holds) != 2 {
 		t.Errorf("%d pages have begun, so a hold that had lapsed has made room again", len(holds))
@@ -53,34 +55,51 @@ func TestAGateIsNotClosedForGoodByCallsThatGetNoAnswer(t *testing.T) {
 
 func TestAGateRefusesWhatItCannotTakeInTimeAndKeepsNothingThatHasEnded(t *testing.T) {
 	d := newDiary()
-	d.Gate.Limit = 0
+	gate := d.Gates.Of(1)
+	gate.Limit = 0
 	ended := d.page(1, "ended", nil)
-	d.Gate.Join(d.page(1, "first", nil))
-	d.Gate.Join(ended)
+	gate.Join(d.page(1, "first", nil))
+	gate.Join(ended)
 	ended.Request.(*request).answered = true
-	d.Gate.Tick()
+	gate.Tick()
 	d.clock.now = refuseAfter
-	d.Gate.Join(d.page(1, "late", nil))
-	d.Gate.Join(d.page(2, "other", nil))
+	gate.Join(d.page(1, "late", nil))
+	gate.Join(d.page(2, "other", nil))
 	d.clock.now = 2 * refuseAfter
-	d.Gate.Tick()
-	if want := []string{"ended is refused", "late is refused", "first is refused"}; !slices.Equal(d.entries, want) || len(d.Gate.lines) != 1 {
-		t.Errorf("%q, and %d accounts wait", d.entries, len(d.Gate.lines))
+	gate.Tick()
+	if want := []string{"ended is refused", "late is refused", "first is refused"}; !slices.Equal(d.entries, want) || len(gate.lines) != 1 {
+		t.Errorf("%q, and %d accounts wait", d.entries, len(gate.lines))
 	}
 }
 
 func TestAGateNarrowsWhileItsLaneIsBehindAndIsWiderOnASlowNetwork(t *testing.T) {
-	gate := newDiary().Gate
+	gates := &newDiary().Gates
 	for _, lane := range []struct {
 		trip   time.Duration
 		behind bool
 		want   int
 	}{{0, true, gateRows / narrowest}, {0, false, gateRows}, {3 * gateRoundTrip, false, 4 * gateRows}} {
 		for range widenSteps {
-			gate.Fit(lane.trip, lane.behind)
+			gates.Tick(lane.trip, lane.behind)
 		}
-		if gate.Limit != lane.want {
+		if gate := gates.Of(1); gate.Limit != lane.want {
 			t.Errorf("%+v: the limit is %d", lane, gate.Limit)
 		}
+	}
+}
+
+func TestReadsThatAreStuckHoldUpNoOtherTablesPages(t *testing.T) {
+	d := newDiary()
+	var stuck, others []Hold
+	for range 10 {
+		d.Gates.Of(1).Join(d.page(1, "stuck", &stuck))
+		d.Gates.Tick(0, false)
+	}
+	if d.Gates.Of(2).Join(d.page(1, "other", &others)); len(stuck) != 2 || len(others) != 1 {
+		t.Fatalf("%d stuck pages have begun, and %d of the other table", len(stuck), len(others))
+	}
+	d.Gates.Of(2).Release(others[0])
+	if d.Gates.Tick(0, false); len(d.Gates.inUse) != 1 {
+		t.Errorf("%d gates are kept, of which one is in use", len(d.Gates.inUse))
 	}
 }

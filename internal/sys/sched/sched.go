@@ -45,8 +45,8 @@ type Lane struct {
 
 	// Reads and Writes share its time among those who ask for them.
 	Reads, Writes Share
-	// Gate admits the lookups that read much at other shards.
-	Gate *Gate
+	// Gates admit the lookups that read much at other shards.
+	Gates Gates
 
 	posted, urgent queue
 	loop           *Loop
@@ -81,7 +81,7 @@ func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lan
 	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, OffloadRead: offload, owner: owner}
 	l.Reads = Share{lane: l, post: l.PostUrgent, limit: classes[cause.Lookup].turnTime, class: cause.Lookup}
 	l.Writes = Share{lane: l, post: l.Post, limit: classes[cause.Write].turnTime, class: cause.Write}
-	l.Gate = NewGate(l, l.PostUrgent)
+	l.Gates = Gates{lane: l, limit: gateRows}
 	l.publishTimers()
 	p.lanes = append(p.lanes, l)
 	return l

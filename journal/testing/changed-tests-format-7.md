@@ -1,3 +1,30 @@
 # Tests that changed with data format 7
 
-Each test that was changed after it had failed, or that a fix made impossible to keep.
+Each test that was changed after it had failed, or that a fix made impossible to keep. A model that had written none of the changes read every removed or altered line
+of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdict is by reading only, unless it says what was run.
+
+| Test | Change and reason | Review |
+|---|---|---|
+| `TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem` | It begins with a lane that has carried the load. Lookups now keep a tenth of what was carried, and not of what is offered. | **Looser, and by more than its reason needs.** No test holds a lane that is overloaded from its start to any floor. Run: in its old form the test fails, with 3 of 500 lookups served where it wants 25 to 75. With that lane's floor (`fewOpen`) taken out too, all tests of `admission` pass. It needs the old case back, with a stated floor. |
+| `TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing` | The four turns gave way to the lane's gate, which the test sets to the rows of four pages. | **Looser, without need.** It held the product's own limit, and now holds one that it sets itself. The real gate lets in about 100 such pages, and the gate's tests count in `gateRows`. Run: with `gateRows` 1,000 times larger, this test, the gate's, `TestFullPagesWaitForTheRowsOfEarlierOnesButPlainPagesDoNot` and those of `sim/work_test.go` pass. It should leave the limit alone, send 300 pages, and want at most 103 to check their rows. |
+| TypeScript's "no call stays in line for a node that the client has turned from" | It is new since 0.2.0. Its node was silent, and it hung on real time. The node now drops its connections. | **Looser than its first form.** The counts are the same, but it no longer catches a line that stays at a frozen node, whose connections remain open. The reason calls for mocked timers, not for another fault. |
+| `TestACrowdOfLostLeadersIsSoughtPromptlyUnlessNoneHasEverAnswered` | It turns off the budget of probes, as calls between shards do. It already had their `OutageProbeInterval`. | As strict between shards. **Looser for clients, by design.** Run: with the budget on it fails, with no try between 75 and 100 ms. The new tests bound a client's tries from above. None holds a client that has spent its budget to [the stated 0.8 s](../bugs/probes-of-many-clients-stop-shards.md). |
+| `TestATornSlotIsNoDamage` | Garbage in a file's only slot may count as damage. `TestDamageToTheLastFrameAndToTheOnlySlotIsReported` demands that it does. | **Looser, by design.** Before data format 6, a power cut that spoils that sector may now put a sound log in doubt. The reason holds: the alternative is a silent loss, and [the cost is recorded](../bugs/bug-one-bad-sector-of-the-end-file.md). Run: only four cuts are excused, all while the file has one slot. |
+| `TestAShardWithADamagedReplicaRejoinsUnaided`, an expected failure | Its two seeds passed without a fix once the frames' sizes changed. It stages damage beside a reboot, with a restart as its control. | **Narrower.** The reason holds, and the control is new. But it no longer shows two damaged logs during a move, or a catalog of five, and takes any outage for the bug where it wanted "waits to rejoin". Its comment says that the third replica lacks the entries, which nothing stages. Run: it fails as expected. |
+| `TestLoadsOfOneShardOverlapOnlyIfTheirKeysLieApart` | It failed once the random draws had shifted. It adds up four rounds, against the same ratio of 2/3. | As strict for what it guards, though the workload was changed after a failure. Run: the rounds have 0.76, 0.56, 0.45 and 0.49, and their sum 0.53. With one load at a time put in, it has 1.02 and fails. |
+| `TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator` | The stranded machine no longer hears the catalog. | Stricter. Run: it passes. |
+| The six tests of floors, `model/floor.pml`, five planted bugs, and the simulation's `headRows` and `isBelowFloor` | Deleted with floors. | Nothing that remains was guarded by them, and the check of unmarked removals is stricter without its excuse. `oldfloors_test.go` covers a leader of 0.2.0 that still offers one. |
+| Ten planted bugs | Fitted to the new code. | The same bugs. Run: all apply and compile, and the eight that name a test are caught by it. `kept-total-ignores-marks` and `walk-ignores-crossings` were not hunted. |
+| The simulation's other changes | It audits each index's cache, and fails on a second copy of a call. Its feed withdraws a call whose shard has changed, as the real one does. Only a new test sets `neverInquires`. | Stricter. |
+| `TestTheQueueOfUnleasedPagesKeepsNoneThatHaveEnded` | Deleted with that queue. `TestAGateRefusesWhatItCannotTakeInTimeAndKeepsNothingThatHasEnded` replaces it. | As strict for the queue. It ticks the gate itself, so it would not see that call go missing from the lane's worker. |
+| `TestTheCeilingFollowsNoJump` | After clocks go back, it wants the ceiling 5 s lower. | As strict: an exact value, and the safer one. |
+| `TestTokensAreRefusedWhileATableMayShowATransactionWithoutItsReceipt` | It wanted the refusal that was the bug. Two tests replace it, and a third has the refusal's new words. | Stricter. Each transaction must still count once, and the refusal of all tokens is still wanted where the list is missing. |
+| `model/standby.pml` | An unchecked shard may refuse a read. Cuts and promotions check tokens. | As strict. No shard is unchecked without `-DLOSSES`, which is new, and every earlier line of `check` remains. |
+| `model/proviso.pml`, `model/escrow.pml` | A new, smaller variant with an election, and a comment. | As strict. The earlier variants keep their bounds. |
+| `faultyChanges` | A later snapshot's row is refused where it was skipped. An earlier one's is skipped. The decimal's schema names a column. | Stricter for snapshots. A decimal is now refused by its value and not by the schema alone, so the old input stood for no real event. |
+| `TestWhatADumpMayHaveWrittenIsNotGuessedAt`, and the tests of `delivery` | `C:\new` beside `C:\Users` is refused, and there are more cases. | Stricter. |
+| `TestAPageOfManyRoundsPassesAtTheLowestRateAfterTheWait` | It calls `AdmitPart`, to which the overdraft has moved. | As strict for the limiter. The choice between the two calls is now in `native/rate.go`, out of its sight. |
+| `TestAReadWithoutACursorFindsATableThatWasMadeAgain` | The consistent scan runs at format 6, which it now requires. | As strict. |
+| `upgradeUnderLoadAndGoBack` | It also runs from format 6, where it wants 0.2.0's calls to work and not to be refused. | As strict from formats 4 and 5. The run from 6 wants no refusal of anything that begins with format 7. |
+| The scan of `sparse`, the alerts, and the guide to standbys | The scan must show its lag, a standby raises no `BackupStale`, and step 11 takes the ID that step 7 prints. | As strict or stricter. |
+| Fakes and rigs in `bulk`, `dynamo`, `dispatch`, `lookback`, `ingest`, `rollback`, `raftlog`, `backup`, `shardtest`, the scenarios, the chaos workload and the Python client | They follow new signatures and calls. Two report a lag of 0, and one answers the import's probes with nothing. | As strict. `sameRows` now uses the product's `Entry.SameRow`, which compares the same three fields. |

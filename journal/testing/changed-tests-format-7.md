@@ -28,3 +28,6 @@ of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdic
 | `upgradeUnderLoadAndGoBack` | It also runs from format 6, where it wants 0.2.0's calls to work and not to be refused. | As strict from formats 4 and 5. The run from 6 wants no refusal of anything that begins with format 7. |
 | The scan of `sparse`, the alerts, and the guide to standbys | The scan must show its lag, a standby raises no `BackupStale`, and step 11 takes the ID that step 7 prints. | As strict or stricter. |
 | Fakes and rigs in `bulk`, `dynamo`, `dispatch`, `lookback`, `ingest`, `rollback`, `raftlog`, `backup`, `shardtest`, the scenarios, the chaos workload and the Python client | They follow new signatures and calls. Two report a lag of 0, and one answers the import's probes with nothing. | As strict. `sameRows` now uses the product's `Entry.SameRow`, which compares the same three fields. |
+
+**Mended since.** `TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem` has its old form again, and a lane that has carried nothing keeps 51 lookups a tick.
+`TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing` sends 300 pages at the real gate, and wants 103 to check their rows. `TestAClientThatHasSpentItsProbesStillFindsALeaderSoon` is new.

@@ -552,3 +552,27 @@ func TestAWriteIsNotProbedAtASilentNodeInThePlaceOfAnAvoidedOne(t *testing.T) {
 		t.Errorf("it has ended: %t, with %v", r.done, r.err)
 	}
 }
+
+func TestAClientThatHasSpentItsProbesStillFindsALeaderSoon(t *testing.T) {
+	for electedAt := time.Second; electedAt < 4*time.Second; electedAt += 130 * time.Millisecond {
+		d := newDriver(t)
+		d.spent = callsPerProbe*mostSavedProbes + 1
+		r := d.start(Call{})
+		for !r.done {
+			if len(d.sent) == 0 {
+				d.tick()
+			}
+			for _, s := range d.take() {
+				if s.Node == 3 && d.now >= electedAt {
+					d.answer(s, nil)
+				} else if !r.done {
+					d.answer(s, notLeader(0))
+				}
+			}
+		}
+		// Its own pause of 0.8 s ends at the route's next turn to probe.
+		if late := d.now - electedAt; r.err != nil || late > 900*time.Millisecond {
+			t.Errorf("a leader that was elected at %v was found %v later, with %v", electedAt, late, r.err)
+		}
+	}
+}

@@ -50,7 +50,8 @@ const (
 	// It is not cut while the delay falls to this part of itself from tick to tick. The queue is draining then, and is soon gone.
 	draining = 0.85
 	// It leaves lookups one part in so many of what the lane has lately carried. A part of what is offered would grow with the crowd.
-	leastShare = 10
+	// A lane that has carried less, as after a start, counts as having carried leastCarried requests a tick.
+	leastShare, leastCarried = 10, 512
 	// It is lifted once it is so many times what is offered.
 	ample = 1.25
 	// Between ticks, no more than so many times the quota may queue for the lane.
@@ -223,7 +224,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	if c.helpless < overloadTicks && !shedsLookups {
 		c.quota = max(c.quota, c.lookups.offered)
 	}
-	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, fewOpen))/leastShare)
+	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, leastCarried))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
 }

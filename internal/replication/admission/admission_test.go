@@ -94,7 +94,7 @@ func TestTheExcessOfWritesIsShedAndNoneOnceTheLoadHasFallen(t *testing.T) {
 }
 
 func TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem(t *testing.T) {
-	c := accustomed()
+	c := newCrowd()
 	for range 100 {
 		if c.offer(1, 500, always(time.Second)); c.lookups < 500 && c.writes > 0 {
 			t.Fatal("a lookup is refused while writes are taken")

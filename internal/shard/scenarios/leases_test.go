@@ -202,17 +202,17 @@ func TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing(t *testing.T) {
 	fetches := s.Hold(sent(fetch))
 	s.Run(wire.SourceLeaseTime + tick)
 	checks := s.Hold(sent(check))
-	orders.shard().Gate().Limit = 4 * len(ids)
 	var pages []*call
-	for range 30 {
-		pages = append(pages, orders.list())
+	for i := range uint32(300) { // They differ, or they would share a page.
+		pages = append(pages, orders.query(&api.QueryRequest{Limit: 20 + i}))
 	}
 	s.Run(moment)
-	s.expect(checks.Count() == 4, "%d pages are checking their rows", checks.Count())
+	const fillGate = 2048/20 + 1
+	s.expect(checks.Count() == fillGate, "%d pages are checking their rows", checks.Count())
 
 	fetches.Release()
 	s.Run(time.Second)
-	s.expect(checks.Count() < 30, "%d pages have checked their rows, though the lease is back", checks.Count())
+	s.expect(checks.Count() == fillGate, "%d pages have checked their rows, though the lease is back", checks.Count())
 	checks.Release()
 	for _, page := range pages {
 		page.shows(ids...)

@@ -211,9 +211,12 @@ func TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing(t *testing.T) {
 	s.expect(checks.Count() == fillGate, "%d pages are checking their rows", checks.Count())
 
 	fetches.Release()
+	s.Run(2 * tick)
+	for _, step := range checks.Steal() {
+		step.Take()
+	}
 	s.Run(time.Second)
-	s.expect(checks.Count() == fillGate, "%d pages have checked their rows, though the lease is back", checks.Count())
-	checks.Release()
+	s.expect(checks.Count() == 0, "%d more pages have checked their rows, though the lease is back", checks.Count())
 	for _, page := range pages {
 		page.shows(ids...)
 	}

@@ -47,6 +47,11 @@ The witness took the resumed stamps for a new incarnation's, and its echo of tho
 An original that wakes beside its running copy is now outranked before its replicas learn that they are superseded. It used to stand by then, so a node that has noticed
 a rollback asks the witness where else it runs. A frame grows by another 24 bytes, which version 0.2.0 ignores.
 
+A tester then started a copy beside a paused original and a dead third node, and stopped it again. The copy had recovered nothing, but its rank made the original forget its marker and wait for the dead node.
+So a copy now sends no rank until one of its replicas takes part in Raft, and peers keep what they know of the original meanwhile (`TestACopyOutranksItsOriginalOnlyOnceItHasTakenPart`).
+That alone did not mend it: the copy's first questions, which had just been let through the challenge, superseded the original as well. A copy's are held again.
+In `rollback_ranks.pml` such a copy is an incarnation that has yet to send its first frame.
+
 ## Not waiting for the dead
 
 Each challenge waited 2 s for a dead partner, and each stall of a second began that afresh. So [a sound majority served nothing](../bugs/bug-challenges-waited-for-the-dead.md).

@@ -29,7 +29,11 @@ func (c *control) detectRollbacks(found *wire.NodeMeta) {
 	if c.meta.Rank = found.Rank; c.meta.Incarnation != found.Incarnation {
 		c.rankIncarnation(cfg.View)
 	}
-	c.host.rollbacks.Detector = rollback.New(rollback.Config{Incarnation: c.meta.Incarnation, Rank: c.meta.Rank, Run: cfg.Run, Start: cfg.Logs.FoundEnd()})
+	run := rollback.Config{Incarnation: c.meta.Incarnation, Rank: c.meta.Rank, Run: cfg.Run, Start: cfg.Logs.FoundEnd()}
+	if c.verdict.Copy && c.meta.Incarnation != found.Incarnation {
+		run.IsGuest = c.host.terms.NoneTookPart
+	}
+	c.host.rollbacks.Detector = rollback.New(run)
 	c.meta.Heard = found.Heard
 	for _, heard := range found.Heard {
 		c.host.rollbacks.Recall(heard.Node, rollback.Record{Heard: heard.Stamp, Taken: heard.Taken})
@@ -113,8 +117,10 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 		return frame.Envelopes
 	}
 	// A recovering replica's question counts towards no majority. It comes in a run's first frame, and is slow to be repeated.
+	// But it supersedes the earlier incarnation, which a copy must not do before it has even been reached.
+	mayAsk := !h.rollbacks.IsGuest(from)
 	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
-		return isReplicasTalk(e) && e.GetRejoinQuery() == nil && !h.allows(verdict, e.ToShard)
+		return isReplicasTalk(e) && (e.GetRejoinQuery() == nil || !mayAsk) && !h.allows(verdict, e.ToShard)
 	})
 }
 

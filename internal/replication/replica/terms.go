@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -18,6 +19,8 @@ type Terms struct {
 	leaders map[api.ShardID]api.NodeID
 	// ofCatalog is the node's last replica of the catalog that has published anything.
 	ofCatalog api.ReplicaID
+	// tookPart is set before any replica first takes part in Raft.
+	tookPart atomic.Bool
 	// needed has the shards in which every majority has this node's replica: see needed.go.
 	needed map[api.ShardID]struct{}
 }
@@ -91,6 +94,9 @@ func (r *replica) setLeader(id api.ReplicaID) {
 	ts.leaders[r.shard] = r.nodeOf(id)
 }
 
+// NoneTookPart reports whether no replica of this run has taken part in Raft yet.
+func (ts *Terms) NoneTookPart() bool { return !ts.tookPart.Load() }
+
 // ShardOf returns the shard of a replica that takes part in Raft, or else 0.
 func (ts *Terms) ShardOf(id api.ReplicaID) api.ShardID {
 	ts.mu.Lock()
@@ -110,7 +116,7 @@ func (r *replica) publishTerm() {
 		delete(ts.byReplica, r.id)
 		return
 	}
-	if ts.byReplica == nil {
+	if ts.tookPart.Store(true); ts.byReplica == nil {
 		ts.byReplica = map[api.ReplicaID]*published{}
 	}
 	r.published.term, _, _ = r.log.HardState()

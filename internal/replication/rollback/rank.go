@@ -1,8 +1,11 @@
 package rollback
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // Each incarnation takes a rank above the one on its disk. A peer that has heard a later incarnation takes no stamps of an earlier
@@ -10,6 +13,12 @@ import (
 //
 // A peer's own disk may be of a history that the cluster has abandoned, and have ranks from a time when the node's clock was ahead.
 // So the ranks that it has only stored do not shut out all lower ones, but only themselves and those below them all.
+//
+// A copy that is started by mistake, and stopped again, has taken nothing from its original. So until it takes part it is a guest.
+// Its stamps are echoed, so that it can meet challenges, but they replace nothing that is known of the original.
+
+// guestRank is what a guest sends in place of its rank.
+const guestRank = math.MaxUint64
 
 // keptRanks bounds the ranks that are stored of a peer.
 const keptRanks = 8
@@ -23,6 +32,28 @@ func (d *Detector) HighestRank() uint64 { return max(d.cfg.Rank, d.outrankedBy.L
 
 // outranks compares two incarnations that differ. Of two with one rank, the one that was heard first stands.
 func outranks(heard, other uint64) bool { return heard != 0 && heard >= other }
+
+// IsGuest reports whether a node's last frame was a guest's.
+func (d *Detector) IsGuest(node api.NodeID) bool {
+	p := d.peer(node)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.guest != stamp{}
+}
+
+// admit hears a frame's stamp, unless that is of an incarnation which has been outranked.
+func (p *peer) admit(t *trailer) bool {
+	if t.rank == guestRank {
+		p.guest = t.stamp
+		return true
+	}
+	p.guest = stamp{}
+	admitted := p.ranks.admit(t.rank, t.stamp.incarnation == p.heard.incarnation)
+	if admitted {
+		p.hear(t.stamp)
+	}
+	return admitted
+}
 
 // ranks are those of one peer's incarnations.
 type ranks struct {

@@ -66,6 +66,8 @@ type Config struct {
 	Incarnation, Run uint64
 	// Rank is the incarnation's, or 0 if that began before data format 7.
 	Rank uint64
+	// IsGuest, unless nil, reports whether the incarnation is on a copy, and has yet to take any part in Raft. See rank.go.
+	IsGuest func() bool
 	// Start is where the log ended when the run began.
 	Start uint64
 }
@@ -92,6 +94,8 @@ type peer struct {
 	// other keeps the highest of the incarnation's other runs.
 	heard, other stamp
 	ranks        ranks
+	// guest, unless zero, is the last stamp, which was a guest's.
+	guest stamp
 }
 
 // New returns the detector of a run that has heard nobody.
@@ -106,10 +110,17 @@ func (d *Detector) Append(b []byte, to api.NodeID) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	le := binary.LittleEndian
-	b = le.AppendUint64(p.heard.append(d.stampFor(p).append(b)), p.other.position)
-	b = le.AppendUint32(b, p.other.run)
+	rank, echo, other, echoRank := d.cfg.Rank, p.heard, p.other, p.ranks.echoed
+	if d.cfg.IsGuest != nil && d.cfg.IsGuest() {
+		rank = guestRank
+	}
+	if p.guest != (stamp{}) {
+		echo, other, echoRank = p.guest, stamp{}, 0
+	}
+	b = le.AppendUint64(echo.append(d.stampFor(p).append(b)), other.position)
+	b = le.AppendUint32(b, other.run)
 	b = le.AppendUint32(le.AppendUint32(b, d.challengeAfter(p, p.silences)), p.met)
-	b = le.AppendUint64(le.AppendUint64(b, d.cfg.Rank), p.ranks.echoed)
+	b = le.AppendUint64(le.AppendUint64(b, rank), echoRank)
 	return le.AppendUint32(le.AppendUint32(b, d.challengeAfter(p, p.longSilences)), p.asked.number)
 }
 
@@ -164,12 +175,11 @@ func (d *Detector) Take(from api.NodeID, b []byte, now time.Duration) Verdict {
 	if d.isBehind(own, &t) {
 		return RolledBack
 	}
-	if admitted := p.ranks.admit(t.rank, t.stamp.incarnation == p.heard.incarnation); !admitted {
+	if admitted := p.admit(&t); !admitted {
 		return Hold
 	}
 	p.taken++
 	takenInAll := d.takenInAll.Add(1)
-	p.hear(t.stamp)
 	if t.echo.run == own.run {
 		p.echoed = max(p.echoed, t.echo.takenInAll)
 	}

@@ -190,6 +190,29 @@ func TestAfterASilenceANodeIsHeededOnceItsPartnersHaveAnswered(t *testing.T) {
 	}
 }
 
+func TestACopyOutranksItsOriginalOnlyOnceItHasTakenPart(t *testing.T) {
+	for _, c := range []struct{ takesPart, resumed bool }{{false, false}, {true, false}, {false, true}} {
+		n := newNodes()
+		original := n[0].snapshot()
+		if n.send(1, 0); !c.resumed {
+			original = n[0]
+		}
+		n.send(0, 1)
+		guest := true
+		n.begin(0, Config{Incarnation: 7, Rank: 2, Run: 7, IsGuest: func() bool { return guest }})
+		for range 2 {
+			if !n.send(0, 1) || !n.send(1, 0) {
+				t.Fatal("the copy raises an alarm")
+			}
+			guest = !c.takesPart
+		}
+		n[0] = original
+		if n.send(0, 1); n.send(1, 0) == (c.takesPart || c.resumed) {
+			t.Errorf("%+v: the original comes to the wrong verdict", c)
+		}
+	}
+}
+
 // Its clock is behind, so it takes a rank that it has had before.
 func TestARestoredDiskStartsAgainOnlyOnce(t *testing.T) {
 	n := newNodes()

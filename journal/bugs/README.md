@@ -162,6 +162,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [Six holes in the fixes of the switch-over](holes-in-the-fixes-of-the-switch-over.md)
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
 - [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
 - [A restore to a true moment lacked writes after fast clocks](restore-at-a-true-moment-lacks-writes.md)

@@ -16,9 +16,9 @@ of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdic
 | The six tests of floors, `model/floor.pml`, five planted bugs, and the simulation's `headRows` and `isBelowFloor` | Deleted with floors. | Nothing that remains was guarded by them, and the check of unmarked removals is stricter without its excuse. `oldfloors_test.go` covers a leader of 0.2.0 that still offers one. |
 | Ten planted bugs | Fitted to the new code. | The same bugs. Run: all apply and compile, and the eight that name a test are caught by it. `kept-total-ignores-marks` and `walk-ignores-crossings` were not hunted. |
 | The simulation's other changes | It audits each index's cache, and fails on a second copy of a call. Its feed withdraws a call whose shard has changed, as the real one does. Only a new test sets `neverInquires`. | Stricter. |
-| `TestTheQueueOfUnleasedPagesKeepsNoneThatHaveEnded` | Deleted with that queue. `TestAGateRefusesWhatItCannotTakeInTimeAndKeepsNothingThatHasEnded` replaces it. | As strict for the queue. It ticks the gate itself, so it would not see that call go missing from the lane's worker. |
+| The test that the queue of unleased pages keeps none that have ended | Deleted with that queue. `TestAGateRefusesWhatItCannotTakeInTimeAndKeepsNothingThatHasEnded` replaces it. | As strict for the queue. It ticks the gate itself, so it would not see that call go missing from the lane's worker. |
 | `TestTheCeilingFollowsNoJump` | After clocks go back, it wants the ceiling 5 s lower. | As strict: an exact value, and the safer one. |
-| `TestTokensAreRefusedWhileATableMayShowATransactionWithoutItsReceipt` | It wanted the refusal that was the bug. Two tests replace it, and a third has the refusal's new words. | Stricter. Each transaction must still count once, and the refusal of all tokens is still wanted where the list is missing. |
+| The test that tokens are refused while a table may show a transaction without its receipt | It wanted the refusal that was the bug. Two tests replace it, and a third has the refusal's new words. | Stricter. Each transaction must still count once, and the refusal of all tokens is still wanted where the list is missing. |
 | `model/standby.pml` | An unchecked shard may refuse a read. Cuts and promotions check tokens. | As strict. No shard is unchecked without `-DLOSSES`, which is new, and every earlier line of `check` remains. |
 | `model/proviso.pml`, `model/escrow.pml` | A new, smaller variant with an election, and a comment. | As strict. The earlier variants keep their bounds. |
 | `faultyChanges` | A later snapshot's row is refused where it was skipped. An earlier one's is skipped. The decimal's schema names a column. | Stricter for snapshots. A decimal is now refused by its value and not by the schema alone, so the old input stood for no real event. |

@@ -84,3 +84,18 @@ Both are mended. A peer that is strained now counts as at most 10 ms late, and a
 | `create`, by HTTP | 6,000 | 133% |
 | `list`, by the Go client, which could not send it all | 33,600 | 155% |
 | `list`, by HTTP | 10,552 | 109% |
+
+## The last runs
+
+These had all the changes, and began when the host withheld next to nothing.
+
+| Script | e3f7414d | Now |
+|---|--:|--:|
+| Full pages a second, at six times the capacity | 84 | 11,968, since identical ones that wait share a page |
+| Pages answered 7 to 13 s after a frozen node's return | 0% | 100% |
+| Pages a second under the crowd | 12,037 | 32,590, 64,420 and 67399 |
+| 256 clients beside two faults, at 7,000 calls a second | 4% | 41, 99 and 97% |
+| The same at 10,000 | | 44, 69 and 61% |
+| Queries for 2,000 logins, with the host still withholding CPU | 3,340 | 2,048, 2,051 and 2,049 |
+
+So many clients still do worse than few. The worst hour, shortened and at 3,000 calls a second, ran only while 43 to 54% was withheld. It ended with a catalog that did not answer, before the change and after it.

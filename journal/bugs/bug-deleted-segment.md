@@ -13,10 +13,17 @@ Merely to stop would destroy the last copies, if the same clean-up ran on every 
 It also restores the folder, its label, the mark of the first segment and the fingerprint. If the node's whole directory has gone, it stops as before.
 
 **Our first fix made one case worse.** It took a missing fingerprint for the loss of the whole directory, and ended the process at once. A tester ran `rm log/*` on all three machines, and 100 of 100 writes were gone,
-which version 0.2.0 would have flushed at its next stop. Now only the lock file and the identity decide that, and any other failure ends the run in order, which flushes the engine.
+which version 0.2.0 would have flushed at its next stop. The second fix went by the lock file, and the next tester lost the same writes by deleting that first.
+Now only the directory's own inode and the identity decide, and any other failure ends the run in order, which flushes the engine.
+`TestADirectoryIsInPlaceWithoutItsLockFileButNotOnceItIsReplaced` failed before.
 
 The same tester emptied a segment, as logrotate's `copytruncate` does, and the node confirmed writes behind the hole. The check now also covers each segment's size and the last one's header, and follows any writer's close.
 Those bytes cannot be put back, so the node flushes its state and starts again as damaged.
+
+**Open: that made a rotation on all three machines an outage for good.** All forget their votes at once, and only `extract` gets the writes, all of which it found.
+Version 0.2.0 served on, and healed once its log had passed those segments. Until then its writes were not durable, and a restart left it stuck likewise, so we kept the check.
+The fix is to begin a new segment with the votes and the unapplied entries from memory, and to flush the engine. That needs the replicas' help, and is not tried yet.
+`TestNodesGoOnAfterAllTheirLogsAreEmptied` is its expected failure.
 
 An `fstat` at each sync would be simpler. It would miss the older segments, and on recent kernels it makes the next write dirty the inode.
 

@@ -39,7 +39,7 @@ That exception is there for pages, and the model had none. A login now goes by e
 - A pause that takes the third or the caller too.
 
 **Cost.** A login by the leader's round takes the slower follower's time, and its round is not [thrifty](../speed/thrifty-replication.md). Such logins are those that arrive by HTTP at the leader's node, and a client's in its first two to three seconds.
-For about four seconds after a follower has died, and up to two after it is back, they also read their base shard. A login by HTTP at a follower's node has the other follower attest, which takes two messages more and no further hop. We did not time these on a quiet machine.
+For about four seconds after a follower has died, and up to two after it is back, they also read their base shard. If that is down too, they wait: a tester saw 46 to 60 fail at a timeout of 2 s, and none with 0.2.0. A login by HTTP at a follower's node has the other follower attest, which takes two messages more and no further hop. We did not time these on a quiet machine.
 
 **Tests.** `TestALoginAtAPausedMajorityWaitsForTheThirdClockOrForItsSource`, `TestALoginDoesNotWaitLongForAThirdThatIsSilent`, `TestAPageGoesByAThirdClockThatWasHeardOnce`, `TestAnAnswerStandsOnlyIfItsAttestersClockHasKeptUpWithTheCallers`,
 `TestAWatchSeesEveryPauseWithinALeaseAndInventsNone`, and two planted bugs.

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // damage rewrites the files of a node that match a pattern.
@@ -239,4 +242,16 @@ func TestNodesPutBackTheLogsThatACleanUpDeletes(t *testing.T) {
 	l.restart(a, b, c)
 	l.awaitStatus(healthy)
 	l.verify()
+}
+
+// As logrotate's copytruncate does. Each node still has its votes and its last entries in memory, and could write them again.
+func TestNodesGoOnAfterAllTheirLogsAreEmptied(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.write(10)
+	for _, node := range []int{a, b, c} {
+		l.damage(node, "log/*.log", func([]byte) []byte { return nil })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	xfail.Known(t, "emptying the logs of most nodes at once stops their shards", l.put(ctx))
 }

@@ -80,6 +80,8 @@ type Dir struct {
 	Damage []error
 	dir    string
 	lock   *flock.Flock
+	// opened is the directory itself. While it is open, no other takes its inode.
+	opened *os.File
 }
 
 // Open locks a named node's directory, syncs what it holds, and makes it a blank one if it is new.
@@ -93,7 +95,10 @@ func Open(dir, name string) (*Dir, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("directory %s is in use by another node", dir)
 	}
-	err := syncInherited(vfs.Default, f.Absolute())
+	var err error
+	if f.opened, err = os.Open(dir); err == nil {
+		err = syncInherited(vfs.Default, f.Absolute())
+	}
 	if err == nil {
 		err = f.load(name)
 	}
@@ -105,12 +110,12 @@ func Open(dir, name string) (*Dir, error) {
 }
 
 // Close unlocks the directory.
-func (f *Dir) Close() { _ = f.lock.Close() }
+func (f *Dir) Close() { _, _ = f.opened.Close(), f.lock.Close() }
 
 // IsInPlace reports whether the directory that was opened is still under its path, and has not been emptied.
 func (f *Dir) IsInPlace() bool {
-	held, err := f.lock.Stat()
-	named, _ := os.Stat(f.path(lockFile))
+	held, err := f.opened.Stat()
+	named, _ := os.Stat(f.dir)
 	return err == nil && os.SameFile(held, named) && (f.has(identityFile) || f.has(identityFile+copySuffix))
 }
 

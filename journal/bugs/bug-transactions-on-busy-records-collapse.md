@@ -31,3 +31,8 @@ Checkouts of one busy record sometimes fell from 1,300 a second to 100. Transact
 **A regression of the first fix.** The stricter length held for as long as the line lasted. A tester found that a pool of 120 callers, which never lets its line
 end, was refused for good after one transactional get. It now holds for a second after the last refused transaction, which outlasts a retry's pause.
 `TestABoundBindsOthersOnlyForAWhileAfterItsLastRefusal` failed before.
+
+The next tester found that such a pool still had 12 of 12 transactions refused, and a fifth of its own writes, where 0.2.0 refused none. The first waiter's 100 ms
+say nothing if that is a write, which is content to wait. Behind writes only the line's pace now counts. With one round's patience 2 of 12 were still refused, and with two rounds' none, in two runs.
+The script of checkouts still has no timeouts. It made 5,383 and 2,454 checkouts with those two settings, in one run each on a busy machine, so the longer line may cost some.
+`TestALineOfPatientOwnersRefusesAHastyOneOnlyByItsPace` failed before.

@@ -24,9 +24,9 @@ type Bound struct {
 // MayWait must be called when a guard has begun to wait. If it returns false, the owner should release the guard.
 func (g *Guard) MayWait(now time.Duration, own *Bound) bool {
 	l := g.line
-	g.waitingSince, g.place = now, l.waiters
+	g.waitingSince, g.place, g.binds = now, l.waiters, own.Binds > 0
 	if l.exceeds(own, now) {
-		if own.Binds > 0 {
+		if g.binds {
 			l.bound, l.boundUntil = own, now+own.Binds
 		}
 		return false
@@ -35,7 +35,8 @@ func (g *Guard) MayWait(now time.Duration, own *Bound) bool {
 }
 
 func (l *line) exceeds(b *Bound, now time.Duration) bool {
-	return l.waiters > b.Waiters && now-l.next.waitingSince > b.Wait ||
+	// Owners whose bound does not bind are content to wait longer, so their wait shows no excess to one whose bound does.
+	return l.waiters > b.Waiters && (b.Binds == 0 || l.next.binds) && now-l.next.waitingSince > b.Wait ||
 		l.waiters > max(b.PacedWaiters, minPacedPlace) && time.Duration(l.waiters)*l.turnGap > b.Patience
 }
 

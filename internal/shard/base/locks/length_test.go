@@ -18,6 +18,7 @@ func TestABoundBindsOthersOnlyForAWhileAfterItsLastRefusal(t *testing.T) {
 		return may
 	}
 	s.loner("holder", Held)
+	joins(0, &hasty)
 	for range 5 {
 		joins(0, &patient)
 	}
@@ -26,5 +27,22 @@ func TestABoundBindsOthersOnlyForAWhileAfterItsLastRefusal(t *testing.T) {
 	}
 	if !joins(2*time.Second, &patient) {
 		t.Error("the bound outlasts its owner's refusal")
+	}
+}
+
+// A pool of writers keeps a line that is long and yet moves quickly. A transaction gets its turn in time there.
+func TestALineOfPatientOwnersRefusesAHastyOneOnlyByItsPace(t *testing.T) {
+	s := &scene{t: t}
+	patient, hasty := Bound{Waiters: 100, PacedWaiters: 100}, Bound{Waiters: 2, Patience: time.Second, Binds: time.Second}
+	s.loner("holder", Held)
+	for range 20 {
+		s.loner("writer", Waiting).MayWait(0, &patient)
+	}
+	g := s.loner("transaction", Waiting)
+	if !g.MayWait(time.Second/2, &hasty) {
+		t.Error("it is refused since others have waited")
+	}
+	if g.line.turnGap = time.Second / 10; s.loner("transaction", Waiting).MayWait(time.Second/2, &hasty) {
+		t.Error("it joins a line that takes twice its patience")
 	}
 }

@@ -57,9 +57,10 @@ type Guard struct {
 	// follows is set until a guard that was granted behind others has been told that it is the first.
 	follows bool
 
-	// These two say when and where it began to wait.
+	// These say when and where it began to wait, and whether under a Bound that Binds.
 	waitingSince time.Duration
 	place        int
+	binds        bool
 
 	hiddenAt  api.LSN
 	answers   []*heldAnswer

@@ -30,7 +30,7 @@ const (
 )
 
 // lineBound keeps a line from growing until every branch gets its turn only after its home has given it up.
-var lineBound = locks.Bound{Waiters: 32, Wait: 100 * time.Millisecond, PacedWaiters: 32, Patience: roundTimeout, Binds: time.Second}
+var lineBound = locks.Bound{Waiters: 32, Wait: 100 * time.Millisecond, PacedWaiters: 32, Patience: maxPreparedWait, Binds: time.Second}
 
 func (p *Participant) patience() time.Duration {
 	return min(max(commitsOfPatience*p.commitTime, minPatience), maxPatience)

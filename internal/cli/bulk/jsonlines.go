@@ -126,7 +126,7 @@ func (j *jsonLines) malformed(why error) error {
 	return fmt.Errorf("the JSON that begins on line %d is malformed: %w%s", j.given.lines+1, why, hint)
 }
 
-// lineReader gives at most one line at a time, and keeps a copy. It turns a byte order mark
+// lineReader gives a line as soon as it has come, and keeps a copy. It turns a byte order mark
 // at the start of a line into spaces, since each of several files that were joined may have one.
 type lineReader struct {
 	input *bufio.Reader
@@ -139,7 +139,23 @@ type lineReader struct {
 	unindents bool
 }
 
+// Read joins the short lines of an indented value that have already come. After each read the parser moves what it has of the value
+// onto itself, which under the race detector takes time in proportion to that.
 func (r *lineReader) Read(into []byte) (int, error) {
+	n, err := r.readLine(into)
+	for err == nil && r.unindents && n < len(into) && r.hasLine() {
+		more, _ := r.readLine(into[n:]) // That line is in the buffer.
+		n += more
+	}
+	return n, err
+}
+
+func (r *lineReader) hasLine() bool {
+	buffered, _ := r.input.Peek(r.input.Buffered())
+	return r.err == nil && bytes.IndexByte(buffered, '\n') >= 0
+}
+
+func (r *lineReader) readLine(into []byte) (int, error) {
 	if len(r.rest) == 0 && r.err == nil {
 		r.rest, r.err = r.input.ReadSlice('\n')
 		if !r.midLine && bytes.HasPrefix(r.rest, []byte(byteOrderMark)) {

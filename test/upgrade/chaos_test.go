@@ -47,11 +47,16 @@ func checkPromisesThroughAnUpgrade(t *testing.T, format uint32) {
 			upgrade(node)
 		}
 		workload.Sleep(load, eachStage)
-		lab.NoteRise(func() {
+		rise := func() {
 			upgrade(cfg.Nodes - 1)
 			awaitFormat(t, connect(t, lab.Cluster), version.Known.Newest)
 			workload.Sleep(load, eachStage) // The other nodes hear of it from the catalog.
-		})
+		}
+		if version.Lacks(format, version.OnePathSyntax) {
+			lab.NoteRise(rise)
+		} else {
+			rise() // Paths are read in one way throughout.
+		}
 		workload.Sleep(load, eachStage)
 		return nil
 	}))

@@ -32,10 +32,8 @@ of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdic
 **Mended since.** `TestLookupsAreShedOnlyAfterAllWritesAndNeverAllOfThem` has its old form again, and a lane that has carried nothing keeps 51 lookups a tick.
 `TestPagesWithoutLeasesTakeTurnsAndThoseThatWaitCheckNothing` sends 300 pages at the real gate, and wants 103 to check their rows. `TestAClientThatHasSpentItsProbesStillFindsALeaderSoon` is new.
 
-**Since that review,** and not yet read by anyone else:
+**Changed since that review,** and not yet read by anyone else:
 
-- The test of the lookups' floor is back in its old form, and the floor was raised for it. The test of pages without leases uses the real gate.
-  `TestAClientThatHasSpentItsProbesStillFindsALeaderSoon` is new.
 - `TestEveryPromiseHoldsThroughAnUpgrade` failed from 0.2.0 with "the lookup returned a record that does not match". The answer was right at format 6, but the
   checker was told of a rise, and so read earlier calls as format 5 does. From 0.2.0 it now reads all calls in one way, which is stricter.
 - `TestABoundBindsOthersOnlyForAWhileAfterItsLastRefusal` now begins its line with a transaction, since the wait of writes no longer refuses one.

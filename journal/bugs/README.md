@@ -533,6 +533,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Full disks
 
+- [A table that was cut in two kept a dropped table's bytes on disk](bug-cut-table-keeps-dropped-bytes.md)
 - [Bug 41: deletes filled a full disk](bug-41-deletes-fill-a-full-disk.md)
 - [Bug 47: deletes on nearly full disks stopped the engine for good](bug-47-deletes-wedge-the-engine.md)
 - [Bug 49: a move to a disk that filled was never called off](bug-49-move-to-a-disk-that-fills.md)

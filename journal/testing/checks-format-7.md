@@ -20,6 +20,10 @@ Every batch of fixes had holes, and the last was no better than the first. Nobod
 **A copy that is started twice.** A copy counts as a guest only in its first run, since the note that it has taken no part is in memory. After a second start it outranks its
 paused original, which then waits for a dead third node. The note should be stored with the incarnation. That changes a safety rule, so it needs the model first.
 
+## The outside scripts
+
+At 2ed25183, 384 of 390 passed and none failed. The other six could not be staged, as with 0.2.0. The five scripts of collapses are not among them.
+
 ## What was not measured
 
 For about an hour the host withheld 16 to 54% of the CPUs, so no cost of these fixes was timed against 0.2.0. The worst hour was void before and after.

@@ -37,3 +37,8 @@ of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdic
 - `TestEveryPromiseHoldsThroughAnUpgrade` failed from 0.2.0 with "the lookup returned a record that does not match". The answer was right at format 6, but the
   checker was told of a rise, and so read earlier calls as format 5 does. From 0.2.0 it now reads all calls in one way, which is stricter.
 - `TestABoundBindsOthersOnlyForAWhileAfterItsLastRefusal` now begins its line with a transaction, since the wait of writes no longer refuses one.
+
+**`TestMachinesRebootBesideALostZone`** failed once in CI, and passed 35 reruns. It rebooted the second node as soon as the data shards served again. It now waits until the
+status counts the first, as `roll` does. Someone else checked that in the simulation. In 3 of 6 seeds the shards served about 0.1 s before the node's absence had ended, and a
+partner's reboot in between left the catalog waiting for the dead third. The failure's logs fit that, but cannot prove it. With 0.2.0 such a reboot stuck for over 2 s, but no shard served meanwhile.
+The new form keeps every assertion. **It is looser in one way:** it would not see that window grow. `TestTwoRebootsInQuickTurnBesideADeadNodeNeedNoOperator` bounds a reboot's at 0.25 s.

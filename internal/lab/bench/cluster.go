@@ -269,7 +269,7 @@ func (c *Cluster) hangUp() {
 }
 
 func (c *Cluster) prepare(ctx context.Context) error {
-	c.shop = quillmart.Shop{Cluster: c.client, UUIDs: c.Size.UUIDs, Opened: time.Now()}
+	c.shop = quillmart.Shop{Cluster: c.client, UUIDs: c.Size.UUIDs, Layout: c.Layout, Opened: time.Now()}
 	if !c.Loaded {
 		if err := c.create(ctx); err != nil {
 			return err

@@ -46,6 +46,8 @@ type Shop struct {
 	// UUIDs is that of the shop's Size.
 	UUIDs   bool
 	Cluster Cluster
+	// Layout divides the scans among readers. With a wrong one, or none, they are only slower.
+	Layout Layout
 	// Opened, unless zero, is a time whose writes EachListed must see. It reads a page again that may be older.
 	Opened time.Time
 }

@@ -75,7 +75,7 @@ func (t Till) Totals(ctx context.Context) (Totals, error) {
 	sums := map[string]int64{}
 	for _, table := range []string{stockTable, walletTable, purchaseTable} {
 		whole := func(doc record.Doc) []byte { return doc }
-		err := scan(ctx, t.Clients[0], table, Whole, nil, whole, func(doc []byte) {
+		err := scan(ctx, t.Clients[0], &api.ScanRequest{Table: table, Segments: scanners}, Whole, whole, func(doc, _ []byte) {
 			value, _ := record.Doc(doc).Get("n")
 			n, _ := value.Int()
 			sums[table] += n

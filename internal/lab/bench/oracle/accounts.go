@@ -107,6 +107,18 @@ func (o *Oracle) EndChange(h Holder, to string, own, rival Outcome) {
 // SignedUp notes that there is one more account.
 func (o *Oracle) SignedUp() { o.signups.Add(1) }
 
+// SignUps returns how many there have surely been.
+func (o *Oracle) SignUps() int64 { return o.signups.Load() }
+
+// AllAccounts yields this part's loaded accounts at rest, and for each whether its email is sure.
+func (o *Oracle) AllAccounts(yield func(quillmart.Account, bool) bool) {
+	for id := o.part.After(0); id <= o.data.Accounts; id += o.part.Count {
+		if h := o.account(id).holder(id); !yield(h.Account, o.kept(h)) {
+			return
+		}
+	}
+}
+
 // CheckClaims judges the errors of all the writes that ever claimed a new email.
 func (o *Oracle) CheckClaims(email string, errs ...error) {
 	var count [Unknown + 1]int

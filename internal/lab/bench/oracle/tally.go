@@ -16,20 +16,20 @@ import (
 // ledgerBuckets is large enough that a few differences mostly fall into different buckets, which then name them.
 const ledgerBuckets = 256
 
-// Ledger is the difference between two sets of orders, each of which has one value. The zero Ledger is none.
+// Ledger is the difference between two sets of records, each of which has one value. The zero Ledger is none.
 type Ledger [ledgerBuckets]bucket
 
-// bucket has sums over its orders, which may overflow.
+// bucket has sums over its records, which may overflow.
 type bucket struct {
 	Count int64  `json:"n,omitempty"`
 	IDs   int64  `json:"ids,omitempty"`
 	Hash  uint64 `json:"hash,omitempty"`
 }
 
-// Add enters an order of the first set.
+// Add enters a record of the first set.
 func (l *Ledger) Add(id, value int64) { l.enter(1, id, value) }
 
-// Subtract enters an order of the second set.
+// Subtract enters a record of the second set.
 func (l *Ledger) Subtract(id, value int64) { l.enter(-1, id, value) }
 
 func (l *Ledger) enter(sign, id, value int64) {
@@ -56,7 +56,7 @@ func (l *Ledger) difference() string {
 			differing++
 		}
 		if b.Count == 1 || b.Count == -1 {
-			example = fmt.Sprint(", probably including order ", b.Count*b.IDs)
+			example = fmt.Sprint(", probably including id ", b.Count*b.IDs)
 		}
 	}
 	if differing == 0 {
@@ -73,6 +73,11 @@ type Tally struct {
 	Written    Ledger `json:"written"`
 	ByMerchant Ledger `json:"by_merchant"`
 	ByStatus   Ledger `json:"by_status"`
+	// These compare the accounts' table with the loaded accounts as the parts have left them, and with the index by email.
+	Accounts Ledger `json:"accounts"`
+	ByEmail  Ledger `json:"by_email"`
+	// NewAccounts is how many more the table has than were loaded or are known to have signed up.
+	NewAccounts int64 `json:"new_accounts"`
 }
 
 // Join adds the tally of other parts.
@@ -81,6 +86,9 @@ func (t *Tally) Join(other *Tally) {
 	t.Written.Join(&other.Written)
 	t.ByMerchant.Join(&other.ByMerchant)
 	t.ByStatus.Join(&other.ByStatus)
+	t.Accounts.Join(&other.Accounts)
+	t.ByEmail.Join(&other.ByEmail)
+	t.NewAccounts += other.NewAccounts
 }
 
 // Complete reports whether it has every part of a run exactly once.
@@ -106,5 +114,11 @@ func (t *Tally) Wrong() (counts map[string]int64, examples []string) {
 	check(&t.Written, LostWrite, "what was written")
 	check(&t.ByMerchant, IndexDiverged, "the index by merchant")
 	check(&t.ByStatus, IndexDiverged, "the index by status")
+	check(&t.Accounts, LostWrite, "the emails that were written")
+	check(&t.ByEmail, IndexDiverged, "the index by email")
+	if t.NewAccounts < 0 {
+		counts[LostWrite]++
+		examples = append(examples, fmt.Sprintf("%s: the table lacks %d accounts that signed up", LostWrite, -t.NewAccounts))
+	}
 	return counts, examples
 }

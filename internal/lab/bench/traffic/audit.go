@@ -112,6 +112,10 @@ func (g *Generator) auditAccounts(ctx context.Context) error {
 		return err
 	}
 	g.Oracle.CheckAccounts(table)
+	return g.logInTo(ctx, table)
+}
+
+func (g *Generator) logInTo(ctx context.Context, table []quillmart.Account) error {
 	return quillmart.Each(ctx, int64(len(table)), func(ctx context.Context, i int64) error {
 		got, err := g.Store.Login(ctx, table[i].Email)
 		if err == nil && got.ID != table[i].ID {

@@ -61,6 +61,9 @@ func (m *memory) PutAccount(_ context.Context, a quillmart.Account) error {
 		if m.bug == "refuses emails" {
 			return api.Errorf(api.Error_DUPLICATE, "taken")
 		}
+		if _, known := m.accounts[a.ID]; known && m.bug == "loses emails" || !known && m.bug == "loses accounts" {
+			return nil
+		}
 		if m.bug != "keeps old emails" {
 			delete(m.emails, m.accounts[a.ID].Email)
 		}
@@ -178,4 +181,36 @@ func (m *memory) Order(_ context.Context, id int64) (quillmart.Order, error) {
 	m.Lock()
 	defer m.Unlock()
 	return m.orders[id], nil
+}
+
+func (m *memory) EachListedIn(ctx context.Context, merchant int64, p quillmart.Period, visit func(quillmart.Order)) error {
+	return m.EachListed(ctx, merchant, func(o quillmart.Order) {
+		if p.From <= o.CreatedAt && o.CreatedAt < p.To {
+			visit(o)
+		}
+	})
+}
+
+func (m *memory) Account(_ context.Context, id int64) (quillmart.Account, error) {
+	m.Lock()
+	defer m.Unlock()
+	return m.accounts[id], nil
+}
+
+func (m *memory) EachAccountOf(ctx context.Context, share quillmart.Part, visit func(quillmart.Account)) error {
+	return m.EachAccount(ctx, func(a quillmart.Account) {
+		if share.Owns(a.ID / 7) {
+			visit(a)
+		}
+	})
+}
+
+func (m *memory) EachEmailOf(_ context.Context, share quillmart.Part, visit func(entry, before quillmart.Account)) error {
+	var before quillmart.Account
+	return each(m, func() []string { return slices.Sorted(maps.Keys(m.emails)) }, func(email string) {
+		if entry := (quillmart.Account{ID: m.emails[email], Email: email}); share.Owns(int64(len(email))) {
+			visit(entry, before)
+			before = entry
+		}
+	})
 }

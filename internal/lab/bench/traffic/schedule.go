@@ -48,6 +48,9 @@ type Generator struct {
 	// TrackedOrders, unless 0, bounds the loaded orders that the oracle keeps in memory.
 	TrackedOrders int64
 
+	// stretchOrders is about how many of a merchant's loaded orders one reader of a shared audit gets.
+	stretchOrders int64
+
 	epoch time.Time
 	runs  uint64
 	seen  sightings
@@ -59,7 +62,7 @@ type Generator struct {
 func New(store Store, data *quillmart.Data, part quillmart.Part, maxInFlight int) *Generator {
 	return &Generator{
 		Store: store, Clients: []Store{store}, Data: data, Part: part, Oracle: oracle.New(data, part), MaxInFlight: maxInFlight,
-		epoch: time.Now(), seen: newSightings(),
+		stretchOrders: 1 << 20, epoch: time.Now(), seen: newSightings(),
 	}
 }
 

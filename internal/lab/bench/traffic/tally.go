@@ -17,10 +17,14 @@ import (
 type SharedStore interface {
 	StatusStore
 	EachOrderOf(ctx context.Context, share quillmart.Part, visit func(quillmart.Order)) error
+	EachListedIn(ctx context.Context, merchant int64, p quillmart.Period, visit func(quillmart.Order)) error
+	Account(ctx context.Context, id int64) (quillmart.Account, error)
+	EachAccountOf(ctx context.Context, share quillmart.Part, visit func(quillmart.Account)) error
+	EachEmailOf(ctx context.Context, share quillmart.Part, visit func(entry, before quillmart.Account)) error
 }
 
-// Tally is this part's share of an audit, which may cover the index by status. It reads only its share of the orders, so
-// the verdict on those takes the tallies of all parts. No part may be writing, and the indexes must have caught up.
+// Tally is this part's share of an audit, which may cover the index by status. It reads only its share of the records, so
+// the verdict takes the tallies of all parts. No part may be writing, and the indexes must have caught up.
 //
 // Every part must give the same start and length of the run, by which they divide its new orders.
 func (g *Generator) Tally(ctx context.Context, start time.Time, length time.Duration, byStatus bool) (*oracle.Tally, error) {
@@ -30,10 +34,12 @@ func (g *Generator) Tally(ctx context.Context, start time.Time, length time.Dura
 	}
 	t := &tallier{Generator: g, store: store, byStatus: byStatus, total: oracle.Tally{Parts: []quillmart.Part{g.Part}}}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return g.auditAccounts(ctx) })
+	group.Go(func() error { return t.tallyAccounts(ctx) })
+	group.Go(func() error { return t.tallyEmails(ctx) })
+	group.Go(func() error { return t.tallyWrittenEmails(ctx) })
 	group.Go(func() error { return t.tallyTable(ctx) })
 	group.Go(func() error { return g.eachMerchant(ctx, t.tallyWritten) })
-	group.Go(func() error { return g.eachMerchant(ctx, t.tallyListing) })
+	group.Go(func() error { return t.tallyListings(ctx) })
 	if byStatus {
 		group.Go(func() error { return t.tallyStatuses(ctx, g.periods(start, length)) })
 	}
@@ -99,14 +105,41 @@ func (t *tallier) tallyWritten(ctx context.Context, merchant int64) error {
 	return nil
 }
 
-func (t *tallier) tallyListing(ctx context.Context, merchant int64) error {
-	if !t.Part.Owns(merchant) {
-		return nil
+// tallyListings reads this part's share of the index by merchant. A large merchant is read in stretches, which go to
+// the parts in turn: page after page, the largest would take one reader longer than all the rest.
+func (t *tallier) tallyListings(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(listers)
+	cuts := map[int64]int64{}
+	draws := t.Data.Orders / t.stretchOrders
+	for i := range draws { // Each stands for so many orders.
+		cuts[t.Data.Merchant((float64(i)+0.5)/float64(draws))]++
 	}
-	return t.Store.EachListed(ctx, merchant, func(o quillmart.Order) {
-		t.checkListed(merchant, o)
-		t.subtract(&t.total.ByMerchant, o.ID, merchant)
-	})
+	for merchant := int64(1); merchant <= t.Data.Merchants && ctx.Err() == nil; merchant++ {
+		for i, p := range t.stretches(max(cuts[merchant], 1)) {
+			if !t.Part.Owns(merchant + int64(i)) {
+				continue
+			}
+			group.Go(func() error {
+				return t.store.EachListedIn(ctx, merchant, p, func(o quillmart.Order) {
+					t.checkListed(merchant, o)
+					t.subtract(&t.total.ByMerchant, o.ID, merchant)
+				})
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// stretches divides all time into periods that have as many loaded orders each.
+func (g *Generator) stretches(count int64) []quillmart.Period {
+	periods := []quillmart.Period{{From: math.MinInt64, To: math.MaxInt64}}
+	for i := int64(1); i < count; i++ {
+		cut := g.createdAt(i * (g.Data.Orders / count))
+		periods[i-1].To = cut
+		periods = append(periods, quillmart.Period{From: cut, To: math.MaxInt64})
+	}
+	return periods
 }
 
 func (t *tallier) tallyStatuses(ctx context.Context, periods []quillmart.Period) error {

@@ -131,12 +131,18 @@ func TestPartsThatShareAnAuditFindItsVerdictTogether(t *testing.T) {
 		"loses closes":  oracle.LostWrite,
 		"builds a gap":  oracle.IndexDiverged,
 		"never indexes": oracle.IndexDiverged,
+
+		"loses emails":     oracle.LostWrite,
+		"loses accounts":   oracle.LostWrite,
+		"keeps old emails": oracle.IndexDiverged,
+		"shares emails":    oracle.IndexDiverged,
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			store, start, parts := newMemory(), time.Now(), make([]*Generator, 3)
 			for i := range parts {
 				parts[i] = load(t, store, quillmart.Part{Index: int64(i), Count: 3})
+				parts[i].stretchOrders = 20 // so that the large merchants are read in stretches
 			}
 			store.bug = bug
 			var sending sync.WaitGroup

@@ -30,7 +30,7 @@ func (n *node) saveDeletedFiles() func(path string, putBack func() error) error 
 		if err := n.withRoom(putBack); err != nil {
 			return fmt.Errorf("%s has been deleted or replaced, and cannot be put back: %w", path, err)
 		}
-		n.Log.Error("another program has deleted, replaced or cut files of the Raft log; the node has put back what it could, and starts again. "+
+		n.Log.Error("another program has deleted, replaced or cut files of the Raft log; the node saves what it still has, and starts again. "+
 			"Keep clean-ups and rotations of logs out of the data directory", "first", path)
 		labelled := n.dataDir.LabelParts()
 		_ = n.fingerprint.Renew() // This fails if the files that it had prepared are gone too.

@@ -18,12 +18,7 @@ Now only the directory's own inode and the identity decide, and any other failur
 `TestADirectoryIsInPlaceWithoutItsLockFileButNotOnceItIsReplaced` failed before.
 
 The same tester emptied a segment, as logrotate's `copytruncate` does, and the node confirmed writes behind the hole. The check now also covers each segment's size and the last one's header, and follows any writer's close.
-Those bytes cannot be put back, so the node flushes its state and starts again as damaged.
-
-**Open: that made a rotation on all three machines an outage for good.** All forget their votes at once, and only `extract` gets the writes, all of which it found.
-Version 0.2.0 served on, and healed once its log had passed those segments. Until then its writes were not durable, and a restart left it stuck likewise, so we kept the check.
-The fix is to begin a new segment with the votes and the unapplied entries from memory, and to flush the engine. That needs the replicas' help, and is not tried yet.
-`TestNodesGoOnAfterAllTheirLogsAreEmptied` is its expected failure.
+Those bytes cannot be put back. At first the node started again as damaged, which made [a rotation on all machines an outage](bug-emptied-logs.md).
 
 An `fstat` at each sync would be simpler. It would miss the older segments, and on recent kernels it makes the next write dirty the inode.
 

@@ -2,18 +2,17 @@ package durability
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // damage rewrites the files of a node that match a pattern.
@@ -244,14 +243,30 @@ func TestNodesPutBackTheLogsThatACleanUpDeletes(t *testing.T) {
 	l.verify()
 }
 
-// As logrotate's copytruncate does. Each node still has its votes and its last entries in memory, and could write them again.
+// As logrotate's copytruncate does, one file after another. Only the nodes' memory then has their votes and their last entries.
 func TestNodesGoOnAfterAllTheirLogsAreEmptied(t *testing.T) {
-	l := newLab(t, 3, 100)
-	l.write(10)
-	for _, node := range []int{a, b, c} {
-		l.damage(node, "log/*.log", func([]byte) []byte { return nil })
+	l := newLab(t, 3, 1000, smallLog...)
+	l.load(writePause)
+	for _, pause := range []time.Duration{0, 300 * time.Millisecond} {
+		l.write(100)
+		var rotations sync.WaitGroup
+		for _, node := range l.Nodes() {
+			paths, err := filepath.Glob(filepath.Join(node.Dir, "log/*.log"))
+			must(t, err)
+			rotations.Go(func() {
+				for _, path := range paths {
+					_ = os.Truncate(path, 0) // The node may have dropped it.
+					time.Sleep(pause)
+				}
+			})
+		}
+		rotations.Wait()
+		eventually(t, func() error { return l.put(t.Context()) })
+		l.verify()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	xfail.Known(t, "emptying the logs of most nodes at once stops their shards", l.put(ctx))
+	for _, node := range []int{a, b, c} {
+		l.PowerOff(node)
+	}
+	l.restart(a, b, c)
+	l.recovers(b)
 }

@@ -58,7 +58,10 @@ func (d Doc) All() iter.Seq2[[]byte, Value] {
 
 // With adds a field that d does not have yet. Like append, it may write into
 // d's spare capacity. Use [Update] to replace a field or to derive a copy.
+//
+//go:noinline
 func (d Doc) With(name string, v Value) Doc {
+	// If this were inlined, callers would not know that the generic function keeps nothing of v, and would allocate every value.
 	return appendField(d, name, v)
 }
 

@@ -46,13 +46,7 @@ func (d *Dispatcher) StartWrite(c Caller, req *api.WriteRequest, callback func(*
 		id = k.id[:]
 	}
 	k.setOwnWrite(req, id)
-	k.begin(c, writeLocator(req), now, func(reply *api.NativeReply, lent *loan, err error) {
-		if err != nil && len(req.RequestId) == 0 && d.heedClock(err) {
-			go callAside(d, c, d.Write, req, now, callback)
-		} else {
-			d.callBack(lent, func() { callback(reply.GetWrite(), err) })
-		}
-	})
+	k.begin(c, now, onWrite(callback))
 	return nil
 }
 
@@ -63,9 +57,7 @@ func (d *Dispatcher) StartGet(c Caller, req *api.GetRequest, callback func(*api.
 	}
 	k := d.newCall()
 	k.request.Get = req
-	k.begin(c, getLocator(req), time.Now(), func(reply *api.NativeReply, lent *loan, err error) {
-		d.callBack(lent, func() { callback(reply.GetGet(), err) })
-	})
+	k.begin(c, time.Now(), onGet(callback))
 	return nil
 }
 
@@ -78,11 +70,9 @@ func (d *Dispatcher) StartQuery(c Caller, req *api.QueryRequest, callback func(*
 		go callAside(d, c, d.Query, req, time.Now(), callback)
 		return nil
 	}
-	k, q := d.newCall(), &query{owner: d, request: req}
-	k.request.Query = req
-	k.begin(c, q.locate, time.Now(), func(reply *api.NativeReply, lent *loan, err error) {
-		d.callBack(lent, func() { callback(q.answered(reply, err)) })
-	})
+	k := d.newCall()
+	k.setQuery(req)
+	k.begin(c, time.Now(), onQuery(callback))
 	return nil
 }
 
@@ -96,22 +86,42 @@ func (d *Dispatcher) admit() *api.Error {
 	return api.Errorf(api.Error_OVERLOADED, "this client has %d calls under way; start fewer at once", maxStarted)
 }
 
+// callback is the caller's function. Each kind picks its part of the reply, which a closure would need an allocation for.
+type callback interface {
+	call(*api.NativeReply, error)
+}
+
+type (
+	onWrite func(*api.WriteReply, error)
+	onGet   func(*api.GetReply, error)
+	onQuery func(*api.QueryReply, error)
+	// onEnd has its result already.
+	onEnd func()
+)
+
+func (f onWrite) call(reply *api.NativeReply, err error) { f(reply.GetWrite(), err) }
+func (f onGet) call(reply *api.NativeReply, err error)   { f(reply.GetGet(), err) }
+func (f onQuery) call(reply *api.NativeReply, err error) { f(reply.GetQuery(), err) }
+func (f onEnd) call(*api.NativeReply, error)             { f() }
+
 // ended is an asynchronous call whose callback has yet to run.
 type ended struct {
 	owner    *Dispatcher
-	callback func()
+	callback callback
+	reply    *api.NativeReply
 	lent     *loan
+	err      error
 }
 
 func (e ended) run() {
 	e.owner.started.Add(-1)
-	e.callback()
+	e.callback.call(e.reply, e.err)
 	e.lent.giveBack()
 }
 
-func (d *Dispatcher) callBack(lent *loan, callback func()) {
-	if e := (ended{d, callback, lent}); d.config.Loop != nil {
-		d.config.Loop.post(e)
+func (e ended) callBack() {
+	if loop := e.owner.config.Loop; loop != nil {
+		loop.post(e)
 	} else {
 		e.run()
 	}
@@ -126,21 +136,21 @@ func callAside[Request, Reply any](
 	ctx, cancel := context.WithDeadline(task.NewContext(c.Context, nil), d.deadlineOf(c, began))
 	defer cancel()
 	reply, err := call(ctx, req)
-	d.callBack(nil, func() { callback(reply, err) })
+	ended{owner: d, callback: onEnd(func() { callback(reply, err) })}.callBack()
 }
 
 // begin is do without waiting. The goroutines that it may start, here or later, belong to the call and end with it.
-func (k *call) begin(c Caller, locate locator, now time.Time, callback func(*api.NativeReply, *loan, error)) {
+func (k *call) begin(c Caller, now time.Time, then callback) {
 	ctx, d := c.Context, k.owner
-	k.caller = c
-	k.prepare(ctx, locate, now, d.deadlineOf(c, now))
+	k.caller, k.began = c, now
+	k.prepare(ctx, nil, now, d.deadlineOf(c, now))
 	view := d.View()
 	found, err := k.locateBy(view)
 	if err != nil || k.tooLarge() {
-		go func() { k.conclude(k.run(ctx), callback) }()
+		go func() { k.conclude(k.run(ctx), then) }()
 		return
 	}
-	k.callback = callback
+	k.callback = then
 	defer k.lockAndStart(ctx, found, k.request.Write.GetRetry()).unlock()
 	c.Task.Watch(k) // Nobody can end the call before the stripe is unlocked.
 	// A copy that was adopted before the router had this call has not woken it.
@@ -177,12 +187,17 @@ func (k *call) replied(e event) {
 func (k *call) attend(done bool) { k.conclude(k.await(k.caller.Context, done), k.callback) }
 
 // conclude releases an asynchronous call that has ended, and passes its result on.
-func (k *call) conclude(failure *api.Error, callback func(*api.NativeReply, *loan, error)) {
-	var lent *loan
+func (k *call) conclude(failure *api.Error, then callback) {
+	d, c, write, began := k.owner, k.caller, k.given, k.began
+	e := ended{owner: d, callback: then}
 	if failure == nil { // An error may point into the last reply, and callers keep errors.
-		lent = k.lent
+		e.lent = k.lent
 	}
-	k.caller.Task.Watch(nil)
-	reply, err := k.result(k.caller.Context, failure)
-	callback(reply, lent, err)
+	c.Task.Watch(nil)
+	e.reply, e.err = k.result(c.Context, failure)
+	if e.err != nil && write != nil && len(write.RequestId) == 0 && d.heedClock(e.err) {
+		go callAside(d, c, d.Write, write, began, then.(onWrite))
+	} else {
+		e.callBack()
+	}
 }

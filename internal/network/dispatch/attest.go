@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -29,6 +30,10 @@ const (
 
 // inquiry is one query's business with the followers. Links and the timer may keep it after the call has ended.
 type inquiry struct {
+	// holders counts the call, each link that waits for an attestation, the timer, and whoever is in hold. Only a holder may use
+	// the inquiry, and the last gives it back. One that never says so, such as a failed link, merely leaves it to the collector.
+	holders atomic.Int32
+
 	owner  *Dispatcher
 	shard  api.ShardID
 	leader api.NodeID
@@ -43,7 +48,20 @@ type inquiry struct {
 	// call is nil unless its answer is being held. The next step is due at dueAt, and took is how long the leader has taken.
 	call        *call
 	answer      event
+	proviso     proviso
 	dueAt, took time.Duration
+	// copies is the memory of what other nodes have given.
+	copies [2]api.Attestation
+}
+
+var idleInquiries = sync.Pool{New: func() any { return new(inquiry) }}
+
+// release does nothing for nil. It wipes an inquiry that it gives back, so whoever has wrongly kept one panics.
+func (q *inquiry) release() {
+	if q != nil && q.holders.Add(-1) == 0 {
+		*q = inquiry{}
+		idleInquiries.Put(q)
+	}
 }
 
 // inquire asks a follower about the leader that is to get a call's first try, and returns it, or 0. The stripe is locked.
@@ -74,7 +92,9 @@ func (k *call) inquire(t router.Try) api.ReplicaID {
 		}
 		return 0
 	}
-	q := &inquiry{owner: d, shard: k.routed.Shard, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, login: k.target.login, asked: 1}
+	q := idleInquiries.Get().(*inquiry)
+	*q = inquiry{owner: d, shard: k.routed.Shard, leader: t.Node, followers: [2]*api.Member{first, second}, began: now, login: k.target.login, asked: 1}
+	q.holders.Store(1)
 	if d.isLocal(first.Node) {
 		if q.given[0], q.answered = d.config.Local.Attest(&api.AttestRequest{Replica: first.Replica, Leader: t.Node}), 1; q.given[0] == nil {
 			return 0
@@ -105,21 +125,26 @@ func (d *Dispatcher) rankAsAttester(node api.NodeID, now time.Duration) time.Dur
 	return max(time.Duration(l.shunnedUntil.Load()), now)
 }
 
-// hold takes a call's answer that has a proviso. Like the other steps it may end the call, so no lock may be held.
-func (q *inquiry) hold(k *call, answer event, now time.Duration) {
+// hold takes a call's answer and its encoded proviso. Like the other steps it may end the call, so no lock may be held.
+func (q *inquiry) hold(k *call, answer event, proviso []byte, now time.Duration) {
+	q.holders.Add(1)
 	q.mu.Lock()
 	q.call, q.answer, q.took = k, answer, now-q.began
 	q.dueAt = now + q.took + attestationSlack
-	if dueAt := q.step(now); dueAt != router.Never {
-		q.owner.timer.await(q, dueAt)
-	}
+	q.proviso.decode(proviso)
+	q.owner.timer.await(q, q.step(now))
 }
 
-// attested takes a follower's reply, which may have no attestation.
-func (q *inquiry) attested(node api.NodeID, a *api.Attestation, now time.Duration) {
-	a = q.judgeClock(node, a, now)
+// attested takes a follower's encoded attestation, which is nil if it has given none.
+func (q *inquiry) attested(node api.NodeID, encoded []byte, now time.Duration) {
+	var a api.Attestation
+	counts := encoded != nil && a.UnmarshalVTUnsafe(encoded) == nil && q.judgeClock(node, &a, now) != nil
 	q.mu.Lock()
-	q.given[slices.IndexFunc(q.followers[:], func(m *api.Member) bool { return m.Node == node })] = a
+	at := slices.IndexFunc(q.followers[:], func(m *api.Member) bool { return m.Node == node })
+	if q.given[at] = nil; counts {
+		q.copies[at] = api.Attestation{Replica: a.Replica, Term: a.Term, VectorHash: a.VectorHash, Run: a.Run, Clock: a.Clock}
+		q.given[at] = &q.copies[at]
+	}
 	q.answered++
 	q.step(now)
 }
@@ -137,7 +162,7 @@ func (q *inquiry) step(now time.Duration) (dueAt time.Duration) {
 		q.mu.Unlock()
 		return router.Never
 	}
-	proviso := answer.reply.Proviso
+	proviso := &q.proviso.Proviso
 	holds, stuck := proviso.HoldsBy(q.given[0]) || proviso.HoldsBy(q.given[1]), q.answered == q.asked || now >= q.dueAt
 	if !holds {
 		q.judgeLeadersClock(proviso, now)
@@ -148,9 +173,10 @@ func (q *inquiry) step(now time.Duration) (dueAt time.Duration) {
 		return q.dueAt
 	case !holds && q.asked == 1:
 		q.asked, q.dueAt = 2, now+q.took+attestationPatience
+		dueAt, named := q.dueAt, proviso.Names(q.followers[1].Replica)
 		q.mu.Unlock()
-		q.askSecond(proviso, now)
-		return now + q.took + attestationPatience
+		q.askSecond(named, now)
+		return dueAt
 	}
 	q.call, q.answer = nil, event{}
 	q.mu.Unlock()
@@ -164,12 +190,13 @@ func (q *inquiry) step(now time.Duration) (dueAt time.Duration) {
 	return router.Never
 }
 
-func (q *inquiry) askSecond(proviso *api.Proviso, now time.Duration) {
+// askSecond is told whether the proviso names that follower.
+func (q *inquiry) askSecond(named bool, now time.Duration) {
 	d, first, second := q.owner, q.followers[0], q.followers[1]
 	if !d.isLocal(first.Node) {
 		d.link(first.Node).shunnedUntil.Store(int64(now + shunFor))
 	}
-	if l := d.link(second.Node); proviso.Names(second.Replica) && l.ask(q, second.Replica) {
+	if l := d.link(second.Node); named && l.ask(q, second.Replica) {
 		l.open.Load().flush()
 	} else {
 		q.attested(second.Node, nil, now)
@@ -186,6 +213,7 @@ func (l *link) ask(q *inquiry, replica api.ReplicaID) bool {
 	l.expect()
 	request := api.NativeRequest{Attest: &api.AttestRequest{Replica: replica, Leader: q.leader}}
 	l.enqueue(&request)
+	q.holders.Add(1)
 	l.inquiries[request.Id] = q
 	return true
 }
@@ -206,7 +234,12 @@ type heldAnswers struct {
 	open, spare []*inquiry
 }
 
+// await takes over the caller's hold on an inquiry, which needs a tick at some time, or never.
 func (t *timer) await(q *inquiry, at time.Duration) {
+	if at == router.Never {
+		q.release()
+		return
+	}
 	h := &t.held
 	h.mu.Lock()
 	h.open = append(h.open, q)
@@ -221,9 +254,7 @@ func (t *timer) tickInquiries(now time.Duration) {
 	h.open, h.spare = h.spare, nil
 	h.mu.Unlock()
 	for _, q := range open {
-		if dueAt := q.tick(now); dueAt != router.Never {
-			t.await(q, dueAt)
-		}
+		t.await(q, q.tick(now))
 	}
 	clear(open)
 	h.mu.Lock()

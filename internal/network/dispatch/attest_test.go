@@ -222,3 +222,27 @@ func TestQueriesDoNotEachRunTwiceBesideFollowersThatAreLate(t *testing.T) {
 		t.Errorf("%d queries asked for %d attestations that did not come", queries, asked)
 	}
 }
+
+// If the inquiry served another query by then, an attestation from before that query began would count for it.
+func TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt(t *testing.T) {
+	t.Parallel()
+	s := newAttestingShard(t)
+	s.terms[2].Store(-1)
+	s.ask(t)
+	for held := 1; held > 0; time.Sleep(attestationPatience) {
+		s.timer.held.mu.Lock()
+		held = len(s.timer.held.open)
+		s.timer.held.mu.Unlock()
+	}
+	l := s.link(2)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.inquiries) != 1 {
+		t.Fatalf("%d inquiries wait for the silent follower", len(l.inquiries))
+	}
+	for _, q := range l.inquiries {
+		if holders := q.holders.Load(); holders < 1 {
+			t.Errorf("the inquiry has %d holders", holders)
+		}
+	}
+}

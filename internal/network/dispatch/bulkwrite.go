@@ -90,7 +90,7 @@ func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 	}, len(b.writes))
 	parallel.For(len(b.writes), func(at int) {
 		w := b.writes[at]
-		if to, err := writeLocator(w)(b.view); err == nil && w.SuitsBulk() {
+		if to, err := locateWrite(b.view, w); err == nil && w.SuitsBulk() {
 			placed[at].shard, placed[at].bytes = to.shard, w.SizeVT()+idBytes
 		}
 	})
@@ -171,7 +171,7 @@ func (b *bulkWriter) call(ctx context.Context, g *writeGroup, req *api.BulkWrite
 			k.request.BulkWrite, k.turn = req, turn
 			// A shard keeps its range for life, so where the first write still goes, they all do.
 			reply, err = k.do(ctx, func(view *topology.View) (target, error) {
-				to, err := writeLocator(req.Writes[0])(view)
+				to, err := locateWrite(view, req.Writes[0])
 				if err == nil && to.shard != g.shard {
 					err = errResharded
 				}

@@ -33,7 +33,7 @@ const (
 	failoverTime = 2 * time.Second
 )
 
-// A locator finds a request's shard by a copy of the catalog.
+// A locator finds a request's shard by a copy of the catalog. A write, a get or a query needs none, and so allocates none: see findShard.
 type locator func(*topology.View) (target, error)
 
 type target struct {
@@ -78,6 +78,8 @@ type call struct {
 	owner *Dispatcher
 	// These are for the caller's goroutine alone.
 	locator            locator
+	query              query
+	given              *api.WriteRequest // as its caller has made it
 	view               *topology.View
 	target             target
 	lastSend, deadline time.Time
@@ -86,8 +88,9 @@ type call struct {
 	// stripe is nil until the call has first been given to a router.
 	stripe *stripe
 
-	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
-	callback   func(*api.NativeReply, *loan, error)
+	// These are for an asynchronous call. Whoever clears unattended takes the caller's part.
+	callback   callback
+	began      time.Time
 	unattended atomic.Bool
 	caller     Caller
 
@@ -145,13 +148,17 @@ func (k *call) prepare(ctx context.Context, locate locator, now, deadline time.T
 func (k *call) result(ctx context.Context, err *api.Error) (*api.NativeReply, error) {
 	defer k.release()
 	if err != nil {
-		return nil, WithCause(ctx, err)
+		failure := WithCause(ctx, err)
+		k.owner.relays.learn(k.query.valueID, k.query.mayRelay, nil, failure)
+		return nil, failure
 	}
+	k.owner.relays.learn(k.query.valueID, k.query.mayRelay, k.reply.GetQuery(), nil)
 	return k.reply, nil
 }
 
 func (k *call) release() {
 	if !k.abandoned && len(k.events) == 0 {
+		k.inquiry.release()
 		*k = call{events: k.events}
 		idleCalls.Put(k)
 	}
@@ -179,11 +186,23 @@ func (k *call) locateBy(view *topology.View) (target, error) {
 	if refusal := k.permitted(view); refusal != nil {
 		return target{}, refusal
 	}
-	found, err := k.locator(view)
+	found, err := k.findShard(view)
 	if err == nil && view.Shard(found.shard) == nil {
 		err = api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
 	}
 	return found, err
+}
+
+func (k *call) findShard(view *topology.View) (target, error) {
+	switch {
+	case k.locator != nil:
+		return k.locator(view)
+	case k.query.request != nil:
+		return k.query.locate(view)
+	case k.given != nil:
+		return locateWrite(view, k.given)
+	}
+	return locateGet(view, k.request.Get)
 }
 
 // permitted reads all of the request during an upgrade. Once the call has begun, a probe may be changing that under the stripe's lock.

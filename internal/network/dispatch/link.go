@@ -370,11 +370,11 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, hello *api.
 
 func (l *link) receive(replies *replyReader) error {
 	for {
-		reply, lent, err := replies.next()
+		got, err := replies.next()
 		if err != nil {
 			return err
 		}
-		now := l.owner.timer.now()
+		reply, now := got.reply, l.owner.timer.now()
 		l.nodeSpokeAt().Store(int64(now))
 		l.mu.Lock()
 		if l.pinged && l.suspect.Load() {
@@ -395,17 +395,18 @@ func (l *link) receive(replies *replyReader) error {
 			l.avoidAt = now + avoidGap
 			l.owner.avoid(l.node)
 		}
-		switch e := (event{node: l.node, id: reply.Id, reply: reply, lent: lent}); {
+		switch e := (event{node: l.node, id: reply.Id, reply: reply, lent: got.lent}); {
 		case q != nil:
-			q.attested(l.node, reply.Attestation, now)
-			lent.giveBack()
+			q.attested(l.node, got.attestation, now)
+			q.release()
+			got.lent.giveBack()
 		case k == nil:
-		case reply.Proviso == nil:
+		case got.proviso == nil:
 			k.replied(e)
 		case k.inquiry == nil:
 			k.replied(event{node: l.node, id: reply.Id, unproven: true})
 		default:
-			k.inquiry.hold(k, e, now)
+			k.inquiry.hold(k, e, got.proviso, now)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (d *Dispatcher) WritePaced(ctx context.Context, req *api.WriteRequest) (*ap
 var errStopped = api.Errorf(api.Error_UNAVAILABLE, "the write was not sent")
 
 func (d *Dispatcher) writePaced(ctx context.Context, req *api.WriteRequest, stopped func() bool) (reply *api.WriteReply, err error) {
-	to, _ := writeLocator(req)(d.View()) // Writes whose shard is not known yet wait together.
+	to, _ := locateWrite(d.View(), req) // Writes whose shard is not known yet wait together.
 	err = d.inTurn(ctx, to.shard, req.SizeVT(), req.Retry, func(turn window.Turn) (err error) {
 		if stopped() {
 			return errStopped
@@ -29,7 +29,7 @@ func (d *Dispatcher) writePaced(ctx context.Context, req *api.WriteRequest, stop
 			k := d.newCall()
 			k.turn = turn
 			k.setOwnWrite(req, id)
-			reply, err := k.do(ctx, writeLocator(req))
+			reply, err := k.do(ctx, nil)
 			return reply.GetWrite(), err
 		})
 		return err

@@ -45,28 +45,29 @@ func (d *Dispatcher) heedClock(err error) (refused bool) {
 func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
 	k := d.newCall()
 	k.setOwnWrite(req, id)
-	reply, err := k.do(ctx, writeLocator(req))
+	reply, err := k.do(ctx, nil)
 	return reply.GetWrite(), err
 }
 
-func writeLocator(req *api.WriteRequest) locator {
-	return func(view *topology.View) (target, error) {
-		table, err := tableNamed(view, req.Table)
-		if err != nil {
-			return target{}, err
-		}
-		key, err := schema.WriteKey(table, req)
-		if err != nil && req.Retry && schema.CheckWrite(req) == nil {
-			// An earlier try may have fitted a dropped table of this name. Any shard knows whether that one can have taken it.
-			return target{shard: table.Ranges[0].Shard}, nil
-		}
-		return recordShard(table, key), err
+// keyBytes is the room on the stack for a key or an indexed value. A longer one is allocated.
+const keyBytes = 128
+
+func locateWrite(view *topology.View, req *api.WriteRequest) (target, error) {
+	table, err := tableNamed(view, req.Table)
+	if err != nil {
+		return target{}, err
 	}
+	key, err := schema.AppendWriteKey(make([]byte, 0, keyBytes), table, req)
+	if err != nil && req.Retry && schema.CheckWrite(req) == nil {
+		// An earlier try may have fitted a dropped table of this name. Any shard knows whether that one can have taken it.
+		return target{shard: table.Ranges[0].Shard}, nil
+	}
+	return recordShard(table, key), err
 }
 
 // setWrite gives the call a shallow copy of a write. A call sets Retry, so it needs a request of its own.
 func (k *call) setWrite(req *api.WriteRequest, id []byte) {
-	k.request.Write = &k.write
+	k.given, k.request.Write = req, &k.write
 	copyWrite(&k.write, req, id)
 }
 
@@ -97,19 +98,17 @@ func copyWrite(into, req *api.WriteRequest, id []byte) *api.WriteRequest {
 func (d *Dispatcher) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
 	k := d.newCall()
 	k.request.Get = req
-	reply, err := k.do(ctx, getLocator(req))
+	reply, err := k.do(ctx, nil)
 	return reply.GetGet(), err
 }
 
-func getLocator(req *api.GetRequest) locator {
-	return func(view *topology.View) (target, error) {
-		table, err := tableNamed(view, req.Table)
-		if err != nil {
-			return target{}, err
-		}
-		key, err := schema.ExactKey(table, req.Key)
-		return recordShard(table, key), err
+func locateGet(view *topology.View, req *api.GetRequest) (target, error) {
+	table, err := tableNamed(view, req.Table)
+	if err != nil {
+		return target{}, err
 	}
+	key, err := schema.ExactKey(table, req.Key)
+	return recordShard(table, key), err
 }
 
 // Query reads one page from an index, or from a partition of the table.
@@ -125,9 +124,13 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 
 func (d *Dispatcher) page(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	k := d.newCall()
-	k.request.Query = req
-	q := &query{owner: d, request: req}
-	return q.answered(k.do(ctx, q.locate))
+	k.setQuery(req)
+	reply, err := k.do(ctx, nil)
+	return reply.GetQuery(), err
+}
+
+func (k *call) setQuery(req *api.QueryRequest) {
+	k.request.Query, k.query = req, query{owner: k.owner, request: req}
 }
 
 // query routes the request for one page.
@@ -148,7 +151,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	if err != nil {
 		return target{}, d.withWitness(view, req, err)
 	}
-	value, err := compiled.Value(req.Match)
+	value, err := compiled.AppendValue(make([]byte, 0, keyBytes), req.Match)
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
 	if q.mayRelay = !index.Definition.Unique && !req.Total && req.LookBackMs == 0; q.mayRelay {
@@ -172,11 +175,6 @@ func (q *query) locate(view *topology.View) (target, error) {
 	found.attested = bucket == 0 && found.pick == 0 && !req.Total && (index.Definition.Unique || !index.Definition.CheckOnRead)
 	found.login = index.Definition.Unique && !index.Definition.CheckOnRead
 	return found, err
-}
-
-func (q *query) answered(reply *api.NativeReply, err error) (*api.QueryReply, error) {
-	q.owner.relays.learn(q.valueID, q.mayRelay, reply.GetQuery(), err)
-	return reply.GetQuery(), err
 }
 
 func partitionShard(table *api.Table, req *api.QueryRequest) (target, error) {

@@ -12,17 +12,18 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 )
 
-const (
-	// The rows of a shorter reply than this are not counted before it is decoded.
-	uncountedBytes = 512
-	// The memory of a longer reply than this is not used again.
-	maxLentBytes = 16 << 10
-)
+// The memory of a longer reply than this is not used again.
+const maxLentBytes = 16 << 10
 
 var (
-	writeField   = fieldOf(&api.NativeReply{}, "write")
-	queryField   = fieldOf(&api.NativeReply{}, "query")
-	recordsField = fieldOf(&api.QueryReply{}, "records")
+	writeField       = fieldOf(&api.NativeReply{}, "write")
+	queryField       = fieldOf(&api.NativeReply{}, "query")
+	provisoField     = fieldOf(&api.NativeReply{}, "proviso")
+	attestationField = fieldOf(&api.NativeReply{}, "attestation")
+	recordsField     = fieldOf(&api.QueryReply{}, "records")
+	versionsField    = fieldOf(&api.QueryReply{}, "versions")
+	lagField         = fieldOf(&api.QueryReply{}, "lag_ms")
+	followersField   = fieldOf(&api.Proviso{}, "followers")
 )
 
 func fieldOf(message proto.Message, name protoreflect.Name) protowire.Number {
@@ -36,8 +37,17 @@ type loan struct {
 	message []byte
 	reply   api.NativeReply
 	write   api.WriteReply
-	page    api.QueryReply
+	page    page
+}
+
+// page is a page with the memory of its usual parts.
+type page struct {
+	api.QueryReply
+	// rows has the capacity that the caller's Records lack, so that an append to those writes nowhere else.
 	rows    [][]byte
+	row     [1][]byte
+	version [1]api.LSN
+	lag     uint32
 }
 
 var idleLoans = sync.Pool{New: func() any { return new(loan) }}
@@ -47,10 +57,14 @@ func (l *loan) giveBack() {
 	if l == nil || cap(l.message) > maxLentBytes {
 		return
 	}
-	clear(l.message) // Whoever has kept a part of the reply is soon found out.
-	clear(l.rows)
-	*l = loan{message: l.message[:0], rows: l.rows[:0]}
+	l.empty()
 	idleLoans.Put(l)
+}
+
+func (l *loan) empty() {
+	clear(l.message) // Whoever has kept a part of the reply is soon found out.
+	clear(l.page.rows)
+	*l = loan{message: l.message[:0], page: page{rows: l.page.rows[:0]}}
 }
 
 // replyReader decodes what comes on one connection.
@@ -74,63 +88,112 @@ func (r *replyReader) borrow(size int) []byte {
 	return r.arriving.message
 }
 
-// next returns a reply, and its loan if it has one. No two replies share memory,
-// so a caller who keeps one keeps nobody else's alive.
-func (r *replyReader) next() (reply *api.NativeReply, lent *loan, _ error) {
+// received is a reply, and its loan if it has one. The proviso and the attestation are for an inquiry, which decodes them
+// into its own memory, so they are left out of the reply. Each is nil if there is none.
+type received struct {
+	reply                *api.NativeReply
+	lent                 *loan
+	proviso, attestation []byte
+}
+
+// next returns the next reply. No two replies share memory, so a caller who keeps one keeps nobody else's alive.
+func (r *replyReader) next() (received, error) {
 	message, err := r.conn.Receive(MaxReplyBytes)
 	if err != nil {
-		return nil, nil, err
+		return received{}, err
 	}
-	if lent, r.arriving = r.arriving, nil; lent != nil {
-		reply = lent.emptyReply()
+	lent := r.arriving
+	r.arriving = nil
+	return decodeReply(message, lent)
+}
+
+// decodeReply does as the generated code would, and leaves all rare fields to that. The loan may be nil.
+func decodeReply(message []byte, lent *loan) (got received, err error) {
+	var rows *page
+	if got.lent = lent; lent != nil {
+		got.reply, rows = &lent.reply, &lent.page
 	} else {
-		reply = emptyReply(message)
+		got.reply = &api.NativeReply{}
 	}
-	if err := reply.UnmarshalVTUnsafe(message); err != nil {
-		return nil, nil, err
-	}
-	clipRecords(reply)
-	return reply, lent, nil
-}
-
-// emptyReply returns a reply with room for a message's rows. A list
-// that grew row by row would leave nearly as much garbage as the page has bytes.
-func emptyReply(message []byte) *api.NativeReply {
-	reply := &api.NativeReply{}
-	if len(message) > uncountedBytes {
-		page, _ := findField(message, queryField)
-		if _, rows := findField(page, recordsField); rows > 0 {
-			reply.Query = &api.QueryReply{Records: make([][]byte, 0, rows)}
+	for f := (fields{rest: message}); err == nil && f.next(); {
+		switch {
+		case f.hasBytes(provisoField):
+			got.proviso = f.value
+		case f.hasBytes(attestationField):
+			got.attestation = f.value
+		case f.hasBytes(writeField) && lent != nil:
+			got.reply.Write, err = &lent.write, lent.write.UnmarshalVTUnsafe(f.value)
+		case f.hasBytes(queryField):
+			if rows == nil {
+				rows = &page{}
+			}
+			got.reply.Query, err = &rows.QueryReply, rows.decode(f.value)
+		default:
+			err = got.reply.UnmarshalVTUnsafe(f.whole)
 		}
 	}
-	return reply
+	clipRecords(got.reply)
+	return got, err
 }
 
-// emptyReply returns a reply that has the parts which the decoder would otherwise allocate.
-func (l *loan) emptyReply() *api.NativeReply {
-	if _, found := findField(l.message, writeField); found > 0 {
-		l.reply.Write = &l.write
-	} else if page, found := findField(l.message, queryField); found > 0 {
-		_, rows := findField(page, recordsField)
-		l.rows = slices.Grow(l.rows, rows)[:rows]
-		l.reply.Query, l.page.Records = &l.page, l.rows[:0:rows]
+func (p *page) decode(message []byte) (err error) {
+	for f := (fields{rest: message}); err == nil && f.next(); {
+		switch {
+		case f.hasBytes(recordsField):
+			if len(p.rows) == cap(p.rows) {
+				p.makeRoom(1 + f.count(recordsField))
+			}
+			p.rows = append(p.rows, f.value)
+		case f.hasBytes(versionsField) && p.Versions == nil && isVarint(f.value):
+			version, _ := protowire.ConsumeVarint(f.value)
+			p.version[0], p.Versions = api.LSN(version), p.version[:]
+		case f.number == lagField && f.kind == protowire.VarintType:
+			lag, _ := protowire.ConsumeVarint(f.value)
+			p.lag, p.LagMs = uint32(lag), &p.lag
+		default:
+			err = p.UnmarshalVTUnsafe(f.whole)
+		}
 	}
-	return &l.reply
+	if len(p.rows) > 0 {
+		p.Records = slices.Clip(p.rows)
+	}
+	return err
 }
 
-// findField returns the last value of a field of bytes in a serialized message, and how many values it has.
-// It stops at anything malformed, which the decoder then reports.
-func findField(message []byte, wanted protowire.Number) (last []byte, count int) {
-	for len(message) > 0 {
-		number, kind, size := protowire.ConsumeField(message)
-		if size < 0 {
-			break
-		}
-		if number == wanted && kind == protowire.BytesType {
-			last, count = message[protowire.SizeTag(wanted):size], count+1
-		}
-		message = message[size:]
+// makeRoom is for so many more rows. A list that grew row by row would leave nearly as much garbage as the page has bytes.
+func (p *page) makeRoom(rows int) {
+	if len(p.rows)+rows == 1 {
+		p.rows = p.row[:0]
+	} else {
+		p.rows = slices.Grow(p.rows, rows)
 	}
-	last, _ = protowire.ConsumeBytes(last)
-	return last, count
+}
+
+func isVarint(data []byte) bool {
+	_, size := protowire.ConsumeVarint(data)
+	return size == len(data)
+}
+
+// proviso is a proviso with the memory of two followers.
+type proviso struct {
+	api.Proviso
+	list      [2]*api.Proviso_Follower
+	followers [2]api.Proviso_Follower
+}
+
+// decode leaves a malformed proviso without followers, so that nothing bears it out.
+func (p *proviso) decode(message []byte) {
+	*p = proviso{}
+	p.Followers = p.list[:0]
+	var err error
+	for f := (fields{rest: message}); err == nil && f.next(); {
+		if n := len(p.Followers); f.hasBytes(followersField) && n < len(p.followers) {
+			p.Followers, err = append(p.Followers, &p.followers[n]), p.followers[n].UnmarshalVTUnsafe(f.value)
+		} else {
+			err = p.UnmarshalVTUnsafe(f.whole)
+		}
+	}
+	if err != nil {
+		p.Followers = nil
+	}
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -12,8 +11,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
-// Each collection of the generator's own garbage makes it send 10 to 30 ms late, and that counts against the store.
-// So it gets a heap in which collections are too rare to reach the p99.
+// A collection of the generator's own garbage makes it send late, and that counts against the store. A goroutine that allocates
+// meanwhile must first mark 64 KB, which takes as long as ten calls, and each of a loop's thousands of tasks is such a goroutine.
+// So most operations by the Go client allocate nothing, and the heap has room for many seconds of the rest.
+// journal/speed/clients-garbage.md has the measurements.
 
 const (
 	// An operation is expected to leave at most so many bytes, by the Go client or by another protocol.
@@ -33,7 +34,6 @@ var prepareHeap = sync.OnceFunc(func() {
 	memory.UseHugePages(maxGarbage())
 	garbageRoom.Store(minGarbage)
 	paceCollector(struct{}{})
-	go memory.CollectEarly(context.Background()) // It ends with the process.
 })
 
 // paceCollector sets the goal of the next collection, and runs again after it.

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -68,44 +67,68 @@ func (c *Cluster) useLoops() {
 }
 
 // suspending is a client whose calls suspend the generator's tasks, and block anybody else.
-// A task runs within its call's callback, so it may use a reply until its next call. Only tokens are kept for longer.
+// A task runs within its call's callback, so it may use a reply until its next call.
 type suspending struct{ *client.Client }
 
 func (s suspending) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	if task := traffic.TaskOf(ctx); task != nil {
-		reply, err := await(ctx, task, s.StartWrite, req)
-		if err == nil {
-			reply.Token = strings.Clone(reply.Token)
-		}
-		return reply, err
+		write := &awaitingOf(task).write
+		return write.await(s.StartWrite(req, timeoutOf(ctx), write.callback))
 	}
 	return s.Client.Write(ctx, req)
 }
 
 func (s suspending) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	if task := traffic.TaskOf(ctx); task != nil {
-		return await(ctx, task, s.StartQuery, req)
+		query := &awaitingOf(task).query
+		return query.await(s.StartQuery(req, timeoutOf(ctx), query.callback))
 	}
 	return s.Client.Query(ctx, req)
 }
 
-func await[Request, Reply any](
-	ctx context.Context, task *traffic.Task, start func(Request, time.Duration, func(Reply, error)) error, req Request,
-) (Reply, error) {
-	var timeout time.Duration
+func timeoutOf(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout = time.Until(deadline)
+		return time.Until(deadline)
 	}
-	var result struct {
-		reply Reply
-		err   error
+	return 0
+}
+
+// awaiting has a task's callbacks, which are made once so that a call allocates nothing (heap.go).
+type awaiting struct {
+	write result[*api.WriteReply]
+	query result[*api.QueryReply]
+}
+
+func awaitingOf(task *traffic.Task) *awaiting {
+	a, ok := task.Kept.(*awaiting)
+	if !ok {
+		a = &awaiting{}
+		a.write.init(task)
+		a.query.init(task)
+		task.Kept = a
 	}
-	result.err = start(req, timeout, func(reply Reply, err error) {
-		result.reply, result.err = reply, err
+	return a
+}
+
+type result[Reply any] struct {
+	task     *traffic.Task
+	callback func(Reply, error)
+	reply    Reply
+	err      error
+}
+
+func (r *result[Reply]) init(task *traffic.Task) {
+	r.task, r.callback = task, func(reply Reply, err error) {
+		r.reply, r.err = reply, err
 		task.Resume()
-	})
-	if result.err == nil {
-		task.Suspend()
 	}
-	return result.reply, result.err
+}
+
+// await returns the result of a call that has just been started, unless it was refused.
+func (r *result[Reply]) await(refusal error) (reply Reply, _ error) {
+	if refusal != nil {
+		return reply, refusal
+	}
+	r.task.Suspend()
+	return r.reply, r.err
 }

@@ -2,6 +2,7 @@ package quillmart
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -156,24 +157,33 @@ func (a Account) Doc() record.Doc {
 }
 
 func (a Account) appendTo(doc record.Doc) record.Doc {
-	return doc.
-		With("id", record.Int(a.ID)).
-		With("email", record.Text(a.Email)).
-		With("profile", record.Text(a.Profile))
+	return withText(withText(doc.With("id", record.Int(a.ID)), "email", a.Email), "profile", a.Profile)
 }
 
 // Doc returns the order as a record.
 func (o Order) Doc() record.Doc { return o.appendTo(make(record.Doc, 0, 184+len(o.Note))) }
 
 func (o Order) appendTo(doc record.Doc) record.Doc {
-	return doc.
-		With("id", orderKey(o.ID, o.UUID)).
-		With("merchant_id", record.Int(o.Merchant)).
-		With("buyer_id", record.Int(o.Buyer)).
-		With("status", record.Text(o.Status())).
-		With("created_at", record.Int(o.CreatedAt)).
-		With("total", record.Int(o.Total)).
-		With("note", record.Text(o.Note))
+	doc = withKey(doc, o.ID, o.UUID).With("merchant_id", record.Int(o.Merchant)).With("buyer_id", record.Int(o.Buyer))
+	doc = withText(doc, "status", o.Status()).With("created_at", record.Int(o.CreatedAt)).With("total", record.Int(o.Total))
+	return withText(doc, "note", o.Note)
+}
+
+// withKey adds a record's id.
+func withKey(doc record.Doc, id int64, uuid bool) record.Doc {
+	if uuid {
+		return doc.With("id", orderKey(id, true))
+	}
+	return doc.With("id", record.Int(id))
+}
+
+// textTag begins a value that is text.
+var textTag = record.Text("")[0]
+
+// withText is doc.With(name, record.Text(text)), but allocates nothing for a short text.
+func withText(doc record.Doc, name, text string) record.Doc {
+	value := binary.AppendUvarint(append(make([]byte, 0, 256), textTag), uint64(len(text)))
+	return doc.With(name, append(value, text...))
 }
 
 func intDoc(name string, n int64) record.Doc {

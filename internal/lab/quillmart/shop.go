@@ -64,13 +64,13 @@ func (s Shop) SignUp(ctx context.Context, a Account) error { return s.PutAccount
 
 // ChangeEmail gives an account another email. It fails with DUPLICATE if that is taken.
 func (s Shop) ChangeEmail(ctx context.Context, a Account, to string) error {
-	_, err := s.update(ctx, Accounts, record.Int(a.ID), "email", to)
+	_, err := s.update(ctx, Accounts, a.ID, false, "email", to)
 	return err
 }
 
 // UpdateAccount stores an account's profile, which no index uses.
 func (s Shop) UpdateAccount(ctx context.Context, a Account) error {
-	_, err := s.update(ctx, Accounts, record.Int(a.ID), "profile", a.Profile)
+	_, err := s.update(ctx, Accounts, a.ID, false, "profile", a.Profile)
 	return err
 }
 
@@ -78,7 +78,7 @@ func (s Shop) UpdateAccount(ctx context.Context, a Account) error {
 func (s Shop) Login(ctx context.Context, email string) (Account, error) {
 	m := takeScratch()
 	defer m.release()
-	m.query = api.QueryRequest{Table: Accounts, Index: ByEmail, Match: m.key.With("email", record.Text(email))}
+	m.query = api.QueryRequest{Table: Accounts, Index: ByEmail, Match: withText(m.key, "email", email)}
 	reply, err := s.Cluster.Query(ctx, &m.query)
 	if err != nil || len(reply.Records) == 0 {
 		return Account{}, err
@@ -97,21 +97,21 @@ func (s Shop) PutOrder(ctx context.Context, o Order) (token string, err error) {
 
 // CloseOrder closes an order.
 func (s Shop) CloseOrder(ctx context.Context, o Order) (token string, err error) {
-	return s.update(ctx, Orders, orderKey(o.ID, o.UUID), "status", Closed)
+	return s.update(ctx, Orders, o.ID, o.UUID, "status", Closed)
 }
 
 // Annotate stores an order's note, which no index uses.
 func (s Shop) Annotate(ctx context.Context, o Order) error {
-	_, err := s.update(ctx, Orders, orderKey(o.ID, o.UUID), "note", o.Note)
+	_, err := s.update(ctx, Orders, o.ID, o.UUID, "note", o.Note)
 	return err
 }
 
-func (s Shop) update(ctx context.Context, table string, id record.Value, field, text string) (token string, err error) {
+func (s Shop) update(ctx context.Context, table string, id int64, uuid bool, field, text string) (token string, err error) {
 	m := takeScratch()
 	defer m.release()
 	m.write = api.WriteRequest{
 		Table: table, Op: api.WriteRequest_UPDATE,
-		Key: m.key.With("id", id), Fields: m.fields.With(field, record.Text(text)),
+		Key: withKey(m.key, id, uuid), Fields: withText(m.fields, field, text),
 	}
 	reply, err := s.Cluster.Write(ctx, &m.write)
 	return reply.GetToken(), err

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
@@ -21,7 +22,7 @@ func (w *worker) hold(order quillmart.Order, token string, now oracle.Time) {
 		return
 	}
 	// The bound keeps newer orders from pushing this one off the page.
-	query := quillmart.Query{Merchant: order.Merchant, Token: token, Until: order.CreatedAt}
+	query := quillmart.Query{Merchant: order.Merchant, Token: strings.Clone(token), Until: order.CreatedAt}
 	r, store := w.run, w.client.Store
 	r.finished.Go(func() {
 		time.Sleep(HoldTime)

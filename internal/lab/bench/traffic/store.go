@@ -18,7 +18,8 @@ import (
 //
 // A call ends within a few seconds by itself. A write that surely did nothing
 // may say so with an *api.Error, and must with DUPLICATE for a taken email. Any
-// other error leaves its outcome unknown.
+// other error leaves its outcome unknown. A task must copy a token that it needs
+// once its next call has begun.
 type Store interface {
 	quillmart.Sink
 	SignUp(context.Context, quillmart.Account) error

@@ -23,6 +23,9 @@ type Loop interface {
 // Task is a worker that runs as a coroutine of its dispatcher. Its code reads like that of any worker, but while it waits
 // for a reply the same thread goes on with the schedule. So an operation wakes no other thread.
 type Task struct {
+	// Kept is whatever the store keeps from one of the task's calls to the next.
+	Kept any
+
 	job    job
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool

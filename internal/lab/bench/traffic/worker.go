@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -164,7 +165,7 @@ func (w *worker) wrote(j job, order quillmart.Order, token string, now oracle.Ti
 		w.hold(order, token, now)
 	}
 	if err == nil && w.rng.Float64() < w.followed {
-		w.lookUp(report.TokenList, now, oracle.Listing{Query: quillmart.Query{Merchant: order.Merchant, Token: token}, Follows: order.ID})
+		w.lookUp(report.TokenList, now, oracle.Listing{Query: quillmart.Query{Merchant: order.Merchant, Token: strings.Clone(token)}, Follows: order.ID})
 	}
 }
 

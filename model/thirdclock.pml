@@ -2,7 +2,8 @@
  * A pause of two nodes with all their clocks (docs/design.md, section 6). An index shard's leader and one follower, its
  * partner, may be paused together at any moment. The third replica and the caller run on. Any message may be delayed for ever.
  * A login may be answered from an entry only while its source lease truly holds. Answers by the base shard need no clock,
- * and are left out. The caller either leaves it to the leader's round, or has the partner attest.
+ * and are left out. The caller either leaves it to the leader's round, or has the partner attest. A lease that was asked for
+ * after the login came needs no clock, be it the source's or the catalog's extension.
  *
  * Each -DNO_* removes one rule, and must fail. So must the two scenes that the rules leave open:
  * -DTHIRD_AWAY, where the third was already silent when the lease began, and -DCALLER_PAUSED.
@@ -64,11 +65,23 @@ active proctype earlierAttestation() {
 #define RAN (timed && EARLY && began + timedByPair <= timedByCaller + partner)
 #endif
 
+#ifdef NO_LATER_LEASE
+#define LATER (leasedByPair >= partner)
+#else
+#define LATER (leasedByPair > partner)
+#endif
+
 active proctype login() {
   byte trueAge, began, third, partner;
   bool heardThird;
 end:
-  d_step { leased -> trueAge = now - leasedAt; began = caller }
+  if
+  :: d_step { leased -> trueAge = now - leasedAt; began = caller }
+  :: /* It waits for a new lease, which must have held at some time since the login came. */
+     d_step { began = now; partner = paused }
+     d_step { leased && LATER -> assert(began < leasedAt + LEASE) }
+     goto done
+  fi;
   partner = paused;
   if
   :: /* The leader's round. The third may answer, or never. */
@@ -82,5 +95,7 @@ end:
      :: partner - leasedByPair < LEASE && RAN -> assert(trueAge < LEASE)
      :: skip
      fi
-  fi
+  fi;
+done:
+  skip
 }

@@ -354,6 +354,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Right ids were refused after a restart, if half of the clocks were slow](bug-peers-vote-has-no-dispute.md)
 - [Clocks that jumped ahead expired live records](bug-clocks-that-jump-ahead.md)
 - [A pause that stopped a leader's clocks gave stale logins](paused-clocks.md)
+- [Logins waited 4 s beside a stalled base shard and a dead follower](bug-logins-wait-for-a-dead-third.md)
 
 ## Reboots, power cuts and planned stops
 

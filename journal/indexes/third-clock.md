@@ -27,7 +27,7 @@ So an answer is safe only if it waits for somebody outside the pair, or the quer
 - A login under a proviso stands only if the attester's clock has kept up with the caller's, to 200 ms, since a reading that is older than any lease. A gateway does not attest to its own logins. Otherwise the leader makes its round.
 - A caller that has seen either clock stop asks that leader for `consistent` pages for 2.5 s.
 
-`model/thirdclock.pml` holds, and breaks without any one of its four rules. One of those is easy to miss: the caller's earlier reading must count from when it was *asked for*, since its answer may have been held up by a pause.
+`model/thirdclock.pml` holds, and breaks without any one of its rules. One of those is easy to miss: the caller's earlier reading must count from when it was *asked for*, since its answer may have been held up by a pause.
 
 **A hole in the first version.** An outside test stalled the third for 0.4 s just before the pause, and got 16 stale logins of 16. The login waited for the third, heard it, and ignored its clock, since that had not been fresh when the lease began.
 That exception is there for pages, and the model had none. A login now goes by every clock that has answered its round. And a third that was late is awaited too, unless it had been silent for 2 s.
@@ -39,7 +39,7 @@ That exception is there for pages, and the model had none. A login now goes by e
 - A pause that takes the third or the caller too.
 
 **Cost.** A login by the leader's round takes the slower follower's time, and its round is not [thrifty](../speed/thrifty-replication.md). Such logins are those that arrive by HTTP at the leader's node, and a client's in its first two to three seconds.
-For about four seconds after a follower has died, and up to two after it is back, they also read their base shard. If that is down too, they wait: a tester saw 46 to 60 fail at a timeout of 2 s, and none with 0.2.0. A login by HTTP at a follower's node has the other follower attest, which takes two messages more and no further hop. We did not time these on a quiet machine.
+For about four seconds after a follower has died, and up to two after it is back, they also read their base shard. If that is down too, they [have their lease extended](../bugs/bug-logins-wait-for-a-dead-third.md), which takes up to 60 ms. A login by HTTP at a follower's node has the other follower attest, which takes two messages more and no further hop. We did not time these on a quiet machine.
 
 **Tests.** `TestALoginAtAPausedMajorityWaitsForTheThirdClockOrForItsSource`, `TestALoginDoesNotWaitLongForAThirdThatIsSilent`, `TestAPageGoesByAThirdClockThatWasHeardOnce`, `TestAnAnswerStandsOnlyIfItsAttestersClockHasKeptUpWithTheCallers`,
 `TestAWatchSeesEveryPauseWithinALeaseAndInventsNone`, and two planted bugs.

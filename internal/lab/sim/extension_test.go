@@ -184,3 +184,30 @@ func (a oneAccount) loseTheSignUp() {
 		a.fail("the page has a row that has left")
 	}
 }
+
+// Its callers leave the barrier to the leader, as those by HTTP do. That lacks a third clock, and the source does not answer either.
+func TestLoginsGoOnBesideAStalledSourceAsAFollowerDiesAndReturns(t *testing.T) {
+	forEachKindOfIndex(t, func(t *testing.T, a oneAccount) {
+		if !a.load.byEmail.definition.Unique {
+			return
+		}
+		a.signsUp(a.id, "old")
+		leader := a.truths[a.shard].leader()
+		follower := slices.DeleteFunc(a.holders(a.shard), func(m *machine) bool { return m == leader.machine })[0]
+		p := &pausedPair{signUps: a.signUps, leader: leader}
+		logIn := func(when string) {
+			for until := a.now + 5*time.Second; a.now < until; a.sleep(70 * time.Millisecond) {
+				if began := a.now; !p.finds() || a.now-began > 150*time.Millisecond {
+					t.Fatalf("%s a login has missed, or took %v", when, a.now-began)
+				}
+			}
+		}
+		logIn("at first")
+		a.silenced = a.source
+		follower.crash(false)
+		logIn("after the follower's death")
+		follower.boot()
+		logIn("after its return")
+		a.silenced = 0
+	})
+}

@@ -9,7 +9,7 @@ import (
 
 // A leader and one follower are a majority, and may have been paused together. Nothing that the two know shows that. So a
 // login that would rest on a source lease also waits for the other follower's clock. It need not wait long, since it
-// has another way: if that clock is late, it asks its base shard meanwhile. model/thirdclock.pml checks this, and
+// has another way: if that clock is late, it asks its base shard meanwhile, or gets a new lease. model/thirdclock.pml checks this, and
 // journal/indexes/third-clock.md tells why pages do not wait.
 
 // thirdClockSlack is how much longer than twice the majority's time the third clock may take before it is late.

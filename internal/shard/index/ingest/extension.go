@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -21,6 +22,8 @@ const (
 	extendTimeout = time.Second
 	// sourceStalledAfter outlasts an election, and the late refreshes of a busy node, which had better hand over.
 	sourceStalledAfter = 3 * time.Second
+	// A login that has waited so long for a new lease has its source's extended at the next tick. A live source has mostly answered it by then.
+	loginPatience = 10 * time.Millisecond
 )
 
 // catalogVersion places a grant in the catalog's history. An end that is logged after the grant has a later version.
@@ -57,6 +60,51 @@ type extending struct {
 	askAt  time.Duration
 	// stalledUntil is when the last extension ends of a source that has been silent for sourceStalledAfter.
 	stalledUntil time.Duration
+	// waits is bounded by the open requests.
+	waits []leaseWait
+}
+
+type leaseWait struct {
+	req    *shard.Request
+	record []byte
+	since  time.Duration
+	done   func()
+}
+
+// AwaitNewLease calls done once a record's source has a lease that was asked for after this call. That lease held at some
+// time during the request, whichever clocks have stopped. It may never come.
+func (in *Ingester) AwaitNewLease(req *shard.Request, record []byte, done func()) {
+	in.extending.waits = append(in.extending.waits, leaseWait{req, record, in.term.Now(), done})
+}
+
+// proofFor finds the source each time, since a cutover may have replaced it.
+func (in *Ingester) proofFor(w leaseWait) *proven {
+	return in.sources[in.state.SourceOf(w.record)].proof()
+}
+
+func (in *Ingester) endLeaseWaits() {
+	waits := in.extending.waits
+	in.extending.waits = nil
+	for _, w := range waits {
+		switch {
+		case w.req.Answered():
+		case in.proofFor(w).granted.Monotonic > w.since:
+			w.done()
+		default:
+			in.extending.waits = append(in.extending.waits, w)
+		}
+	}
+}
+
+// awaitedLeases returns those that logins have lost patience with.
+func (in *Ingester) awaitedLeases(now time.Duration) map[*proven]bool {
+	awaited := map[*proven]bool{}
+	for _, w := range in.extending.waits {
+		if now-w.since >= loginPatience {
+			awaited[in.proofFor(w)] = true
+		}
+	}
+	return awaited
 }
 
 // BesideStalledSource reports whether pages depend on extensions, which the next leader would not get.
@@ -64,8 +112,9 @@ func (in *Ingester) BesideStalledSource() bool { return in.term.Now() < in.exten
 
 func (in *Ingester) tickExtensions(now time.Duration) {
 	x := &in.extending
+	in.endLeaseWaits()
 	// A shard that has just woken first gives its sources time to answer.
-	if x.asking || now < x.askAt || !in.usesLeases() || now-in.startedAt < refreshInterval {
+	if x.asking || now < x.askAt && len(x.waits) == 0 || !in.usesLeases() || now-in.startedAt < refreshInterval {
 		return
 	}
 	x.askAt = now + extendEvery
@@ -76,9 +125,9 @@ func (in *Ingester) tickExtensions(now time.Duration) {
 }
 
 func (in *Ingester) dueExtensions(now time.Duration) (due []extension) {
-	era := in.term.View().History().CatalogEra()
+	era, awaited := in.term.View().History().CatalogEra(), in.awaitedLeases(now)
 	isDue := func(p *proven) bool {
-		return p.grantedAfter.version != 0 && p.grantedAfter.era == era && now-p.granted.Monotonic >= extendAfter
+		return p.grantedAfter.version != 0 && p.grantedAfter.era == era && (now-p.granted.Monotonic >= extendAfter || awaited[p])
 	}
 	for s := range in.active() {
 		if isDue(&s.proven) {
@@ -122,6 +171,7 @@ func (in *Ingester) extendLeases() {
 				}
 			}
 		}
+		in.endLeaseWaits()
 	})
 }
 

@@ -116,10 +116,21 @@ func (s *Server) timedBarrier(req *shard.Request, p plan, done func()) {
 	s.term.Barrier(req, func() { then(done) })
 }
 
-// hedge tries the second way, beside another. Only a hit ends the lookup.
+// hedge follows a barrier whose clocks cannot vouch for the lease. It tries the second way, beside another. Only a hit ends the lookup.
+//
+// The source may be stalled, so it also waits for a lease that begins from now on, which the catalog can give. That needs no clock.
 func (s *Server) hedge(req *shard.Request, p plan) {
-	p.hedges = true
-	s.findOwner(req, p, s.state.Holders(p.Value), func() {})
+	holders, aside := s.state.Holders(p.Value), p
+	aside.hedges = true
+	s.findOwner(req, aside, holders, func() {})
+	if len(holders) != 1 {
+		return
+	}
+	s.entries.AwaitNewLease(req, holders[0].RecordKey(), func() {
+		if now := s.state.Holders(p.Value); len(now) == 1 && bytes.Equal(now[0].Key, holders[0].Key) && s.answers(now[0]) {
+			s.lookUpAsLeader(req, p, true)
+		}
+	})
 }
 
 // A proviso will do for the barrier, since the holders are read from the log's state, which every later leader has too.

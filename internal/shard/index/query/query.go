@@ -78,6 +78,8 @@ type Entries interface {
 	Lag() freshness.Lag
 	// LacksLeases reports whether some rows are untrusted only until a source's lease is renewed.
 	LacksLeases() bool
+	// AwaitNewLease calls done if a record's source gets a lease that is asked for after this call.
+	AwaitNewLease(req *shard.Request, record []byte, done func())
 	// Expensive reports whether pages cost so much at present that identical queries should be coalesced.
 	Expensive() bool
 }

@@ -114,6 +114,8 @@ func (*storedEntries) Lag() freshness.Lag         { return freshness.Unknown }
 func (*storedEntries) LacksLeases() bool          { return false }
 func (*storedEntries) Expensive() bool            { return false }
 
+func (*storedEntries) AwaitNewLease(*shard.Request, []byte, func()) {}
+
 func (*storedEntries) Successor(e state.Entry) (state.Entry, bool) { return e, false }
 
 // Hidden has nothing to add to a page that checks every row and reports no lag.

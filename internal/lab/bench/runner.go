@@ -83,9 +83,6 @@ func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...tr
 	if err := r.load(ctx); err != nil {
 		return err
 	}
-	if err := r.forgetState(); err != nil {
-		return err
-	}
 	return r.keepToOwnCPUs()
 }
 
@@ -207,6 +204,9 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	makeRoomForGarbage(r.garbagePerOperation*rate/float64(r.Part.Count), r.Warmup+length)
 	start, err := r.nextStart(length)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.forgetState(); err != nil {
 		return nil, err
 	}
 	seconds := int(length / time.Second)

@@ -105,7 +105,11 @@ func (s Shop) EachAccountOf(ctx context.Context, share Part, visit func(Account)
 // EachEmailOf is EachAccountOf for a share of the index by email. Entries with one email follow each other there,
 // so each comes with the one before it.
 func (s Shop) EachEmailOf(ctx context.Context, share Part, visit func(entry, before Account)) error {
-	req := &api.ScanRequest{Table: Accounts, Index: ByEmail, Inexact: true, Project: []string{"id", "email"}, Segments: s.Layout.EmailShards}
+	// The scan of a unique index reads each row at its base shard, a few at a time, so one reader cannot keep a shard busy.
+	const readersPerShard = 8
+	req := &api.ScanRequest{
+		Table: Accounts, Index: ByEmail, Inexact: true, Project: []string{"id", "email"}, Segments: readersPerShard * s.Layout.EmailShards,
+	}
 	return scan(ctx, s.Cluster, req, share, parseAccount, visit)
 }
 

@@ -1,7 +1,9 @@
 package memory
 
 import (
+	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -63,6 +65,16 @@ func (p hugePages) touch(bytes int64) {
 func supply(address uintptr) {
 	fault(address)
 	fault(address + hugePage - 1)
-	// This finds nothing left to do, unless the kernel has only small pages.
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePage, unix.MADV_POPULATE_WRITE)
+	// Only small pages can still be missing. To ask for those that are there would take a tenth of a core for a heap of 2 GB.
+	if !resident(address) {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePage, unix.MADV_POPULATE_WRITE)
+	}
+}
+
+// resident reports whether the length of a huge page from an address on is all in memory.
+func resident(address uintptr) bool {
+	var room [hugePage >> 12]byte // No page is smaller.
+	pages := room[:hugePage/os.Getpagesize()]
+	_, _, failure := unix.Syscall(unix.SYS_MINCORE, address, hugePage, uintptr(unsafe.Pointer(&room[0])))
+	return failure == 0 && !slices.ContainsFunc(pages, func(page byte) bool { return page&1 == 0 })
 }

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"bytes"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 var garbage []byte
@@ -49,5 +51,24 @@ func TestTouchingPagesThatAreInUseLosesNoWrite(t *testing.T) {
 	stop.Store(true)
 	if writing.Wait(); first.Load() != writes || last.Load() != writes<<56 {
 		t.Errorf("after %d writes the words are %d and %x", writes, first.Load(), last.Load())
+	}
+}
+
+func TestSmallPagesAreSuppliedOnlyWhereSomeAreMissing(t *testing.T) {
+	pages, err := unix.Mmap(-1, 0, hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(pages) }()
+	_ = unix.Madvise(pages, unix.MADV_NOHUGEPAGE)
+	address, middle := uintptr(unsafe.Pointer(&pages[0])), pages[hugePage/2:][:os.Getpagesize()]
+	for _, when := range []string{"at first", "after one was given back"} {
+		if resident(address) {
+			t.Errorf("%s, none is missing", when)
+		}
+		if supply(address); !resident(address) {
+			t.Errorf("%s, some are not supplied", when)
+		}
+		_ = unix.Madvise(middle, unix.MADV_DONTNEED)
 	}
 }

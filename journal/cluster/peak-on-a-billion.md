@@ -8,3 +8,8 @@
 2. **Does the audit end,** now that its parts share all of it?
 
 The cluster is the last one's, which is the smallest with room for the records: 75 servers of four cores. There are twice as many generators, 32 of three cores. The limit is 170 core-hours.
+
+After that run we asked:
+
+3. **Do fewer calls fail if a robbed node leads on,** and do longer intervals between commits leave the machines more room? A third of the cluster has the same load on each machine, if its top merchant has a larger share.
+   So 24 servers and 11 generators run the versions in turn, three times each. The limit is 80 core-hours.

@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -261,7 +262,9 @@ func TestNodesGoOnAfterAllTheirLogsAreEmptied(t *testing.T) {
 			})
 		}
 		rotations.Wait()
-		eventually(t, func() error { return l.put(t.Context()) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		eventually(t, func() error { return l.put(ctx) })
+		cancel()
 		l.verify()
 	}
 	for _, node := range []int{a, b, c} {

@@ -71,8 +71,7 @@ func (p *Plan) CensusCursor(at CensusPlace) string {
 // ResumeCensus gives the plan the range of a census, and returns its place.
 func (p *Plan) ResumeCensus(text string) (CensusPlace, error) {
 	b, err := cursorEncoding.DecodeString(text)
-	end := len(b) - checksumSize
-	if err != nil || end < 1 || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
+	if err != nil || !p.isSealed(b) {
 		return CensusPlace{}, damagedCursor()
 	}
 	var walk []byte
@@ -80,7 +79,7 @@ func (p *Plan) ResumeCensus(text string) (CensusPlace, error) {
 	if b[0] == walkCensusFormat {
 		parts = append(parts, &walk)
 	}
-	b = b[1:end]
+	b = b[1 : len(b)-checksumSize]
 	for _, part := range parts {
 		if len(b) < 2 || len(b) < 2+int(binary.BigEndian.Uint16(b)) {
 			return CensusPlace{}, damagedCursor()

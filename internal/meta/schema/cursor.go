@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -28,8 +29,8 @@ type cursor struct {
 //
 //	format and flags (1 byte) | perhaps a Stamp | the entry's key, less the value | checksum (4)
 //
-// The checksum also covers the index, the value and the query's order, so a cursor from another query looks
-// damaged. Data format 3 has only the cursors without flags, and format 4 none with a stamp.
+// The checksum also covers the index's rows, the value and the query's order, so a cursor from another query looks
+// damaged. Before data format 7 it covers only the partition and the sort of the index. Data format 3 has only the cursors without flags, and format 4 none with a stamp.
 // That has no flag, since the programs of 0.1.0 tell a cursor's direction by its whole first byte.
 const (
 	cursorFormat = 1
@@ -98,7 +99,23 @@ func (p *Plan) encode(c cursor) string {
 }
 
 func (p *Plan) checksum(body []byte) uint32 {
-	seed := p.index.identity
+	if version.Has(p.Format, version.OwnCursors) {
+		return p.checksumFrom(p.index.rows, body)
+	}
+	return p.checksumFrom(p.index.identity, body)
+}
+
+// isSealed reports whether a cursor of any data format ends in its checksum.
+func (p *Plan) isSealed(b []byte) bool {
+	end := len(b) - checksumSize
+	if end < 1 {
+		return false
+	}
+	sum := binary.BigEndian.Uint32(b[end:])
+	return sum == p.checksumFrom(p.index.rows, b[:end]) || sum == p.checksumFrom(p.index.identity, b[:end])
+}
+
+func (p *Plan) checksumFrom(seed uint64, body []byte) uint32 {
 	if p.queryDescends() {
 		seed = ^seed
 	}
@@ -116,11 +133,10 @@ func (p *Plan) resume(text string) error {
 		return nil
 	}
 	b, err := cursorEncoding.DecodeString(text)
-	end := len(b) - checksumSize
-	if err != nil || end < 1 || b[0]&^(beforeFlag|backFlag) != cursorFormat || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
+	if err != nil || !p.isSealed(b) || b[0]&^(beforeFlag|backFlag) != cursorFormat {
 		return damagedCursor()
 	}
-	stamp, key, ok := CutStamp(b[1:end])
+	stamp, key, ok := CutStamp(b[1 : len(b)-checksumSize])
 	if !ok || len(key) >= p.index.maxKeyBytes {
 		return damagedCursor()
 	}

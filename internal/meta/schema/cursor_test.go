@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // pageOfOrders answers a query as a shard would, over the open orders that have some ids. Each id is a row's version.
@@ -67,4 +68,19 @@ func TestAPageWhoseRowsHaveGoneStillLeadsBack(t *testing.T) {
 	back.Count = true
 	_, err := openOrders.Plan(back)
 	wantInvalid(t, err, "cannot go back")
+}
+
+func TestACursorFromBeforeFormat7StillGoesOn(t *testing.T) {
+	q := &api.QueryRequest{Match: doc(`{"merchant":1}`)}
+	e, _, _ := openOrders.Entry(doc(`{"merchant":1,"status":"open","at":1}`), []byte("k"))
+	p, _ := openOrders.Plan(q)
+	p.Format = version.Format7
+	later := p.Cursor(e.Key)
+	p.Format = version.Format6
+	if q.Cursor = p.Cursor(e.Key); q.Cursor == later {
+		t.Error("a node of format 6 could not read this cursor")
+	}
+	if got := pageOfOrders(t, q, 1, 2).Versions; !slices.Equal(got, []api.LSN{2}) {
+		t.Errorf("the page has %v", got)
+	}
 }

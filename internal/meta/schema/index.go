@@ -25,8 +25,8 @@ type Index struct {
 	indexed []int   // the partition fields, then the sort fields
 	where   []whereTerm
 	each    int // the field whose elements have the entries, or -1
-	// identity ties a cursor to this order of this table, in whichever build.
-	identity uint64
+	// identity stands for this order of this table, and rows for the records that have places in it, in whichever build.
+	identity, rows uint64
 	// recordKey names the fields that follow the indexed ones in an entry's key. It is empty for the table's own order.
 	recordKey   []string
 	maxKeyBytes int
@@ -70,6 +70,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	x.each = slices.Index(x.names, def.Each)
 	x.paths = newPathSet(x.names)
 	x.nested = !def.PlainNames && slices.ContainsFunc(x.names, isNested)
+	x.rows = x.identifyRows()
 	return x
 }
 
@@ -82,7 +83,9 @@ func (x *Index) ShapeIdentity() uint64 {
 }
 
 // RowsIdentity is the same for two definitions just if they give the same records the same places. It is never 0.
-func (x *Index) RowsIdentity() uint64 {
+func (x *Index) RowsIdentity() uint64 { return x.rows }
+
+func (x *Index) identifyRows() uint64 {
 	d := x.def
 	var terms []string
 	for _, term := range x.where {

@@ -46,6 +46,7 @@ func Primary(table *api.Table) *Index {
 	partition := PartitionFields(table)
 	x := NewIndex(table, &api.IndexDefinition{Partition: partition, Sort: table.Key[len(partition):]})
 	x.recordKey, x.identity = nil, ^x.identity
+	x.rows = x.identifyRows()
 	return x
 }
 

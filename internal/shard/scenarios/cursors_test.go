@@ -117,12 +117,13 @@ func TestAMoveInAnotherIndexOfTheSameOrderEndsNoWalkAtARebuild(t *testing.T) {
 }
 
 func TestACursorIsRefusedByAnotherIndexOfTheSameOrder(t *testing.T) {
-	s := begin(t)
+	s := begin(t, func(s *scenario) { s.format = version.Format7 })
 	orders, other := s.ready(openOrders()), s.define(closedOrders())
 	other.Name = "closed"
-	var taken error
-	if other.becomes(api.Index_BUILDING).finish().query(orders.beginWalk()).code() == ok {
-		taken = errors.New("it goes on from the same place")
-	}
-	xfail.Known(t, "an index takes the cursor of another with the same partition and sort", taken)
+	other.becomes(api.Index_BUILDING).finish()
+	rest := orders.beginWalk()
+	other.query(rest.CloneVT()).gets(api.Error_INVALID)
+	rest.Inexact = true
+	other.query(rest.CloneVT()).gets(api.Error_INVALID)
+	orders.query(rest).shows("bob", "cat")
 }

@@ -1535,7 +1535,9 @@ type ScanRequest struct {
 	RowsOf uint64 `protobuf:"fixed64,35,opt,name=rows_of,json=rowsOf,proto3" json:"rows_of,omitempty"`
 	// Native protocol only, in the scan of a table from which the caller works out an index's rows. A base shard refuses it
 	// unless the table has this index. From format 7 on.
-	Assumes       *AssumedIndex `protobuf:"bytes,36,opt,name=assumes,proto3" json:"assumes,omitempty"`
+	Assumes *AssumedIndex `protobuf:"bytes,36,opt,name=assumes,proto3" json:"assumes,omitempty"`
+	// The table may be offline. It is for `ledgerline import`, which looks at the kinds of value that are there. From format 7 on.
+	Offline       bool `protobuf:"varint,37,opt,name=offline,proto3" json:"offline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1722,6 +1724,13 @@ func (x *ScanRequest) GetAssumes() *AssumedIndex {
 		return x.Assumes
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetOffline() bool {
+	if x != nil {
+		return x.Offline
+	}
+	return false
 }
 
 // AssumedIndex is an index as a caller's copy of the catalog has it.
@@ -3519,7 +3528,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x9d\x05\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xb7\x05\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -3546,7 +3555,8 @@ const file_api_data_proto_rawDesc = "" +
 	"maxChecked\x12\x18\n" +
 	"\ainexact\x18\" \x01(\bR\ainexact\x12\x17\n" +
 	"\arows_of\x18# \x01(\x06R\x06rowsOf\x125\n" +
-	"\aassumes\x18$ \x01(\v2\x1b.ledgerline.v1.AssumedIndexR\aassumes\"6\n" +
+	"\aassumes\x18$ \x01(\v2\x1b.ledgerline.v1.AssumedIndexR\aassumes\x12\x18\n" +
+	"\aoffline\x18% \x01(\bR\aoffline\"6\n" +
 	"\fAssumedIndex\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x06R\x04rows\"v\n" +

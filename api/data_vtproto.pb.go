@@ -500,6 +500,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Inexact = m.Inexact
 	r.RowsOf = m.RowsOf
 	r.Assumes = m.Assumes.CloneVT()
+	r.Offline = m.Offline
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1775,6 +1776,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if !this.Assumes.EqualVT(that.Assumes) {
+		return false
+	}
+	if this.Offline != that.Offline {
 		return false
 	}
 	if this.Bulk != that.Bulk {
@@ -3778,6 +3782,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.Offline {
+		i--
+		if m.Offline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Assumes != nil {
 		size, err := m.Assumes.MarshalToSizedBufferVT(dAtA[:i])
@@ -6038,6 +6054,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Assumes != nil {
 		l = m.Assumes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Offline {
+		n += 3
 	}
 	if m.Bulk {
 		n += 3
@@ -10011,6 +10030,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Offline = bool(v != 0)
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -48,7 +49,7 @@ func Sample(ctx context.Context, cluster Cluster, table *api.Table, fields []str
 		}
 		return filter
 	}
-	req := &api.ScanRequest{Table: table.Name, Limit: 200}
+	req := &api.ScanRequest{Table: table.Name, Limit: 200, Offline: topology.Offline(table)}
 	for range sampledPages {
 		if err := read(req); err != nil {
 			return nil, err

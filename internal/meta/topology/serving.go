@@ -49,5 +49,10 @@ func BeganOffline(t *api.Table) bool { return t.GetOrigin().GetFrom() == Offline
 // Offline reports whether such a table has yet to be opened.
 func Offline(t *api.Table) bool { return BeganOffline(t) && t.Restoring }
 
+// ScansOffline reports whether a request, which may be nil, is the one read that such a table takes.
+func ScansOffline(t *api.Table, req *api.ScanRequest) bool {
+	return req.GetOffline() && req.Index == "" && req.Follow == nil && Offline(t) && !t.Dropping
+}
+
 // Restored reports whether a table has come from a backup.
 func Restored(t *api.Table) bool { return t.GetOrigin() != nil && !BeganOffline(t) }

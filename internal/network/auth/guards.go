@@ -39,7 +39,10 @@ var guards = map[reflect.Type]*Guard{
 	},
 	of[api.ScanRequest](): {
 		Right: scan, table: named, Rate: OneCall, Audit: AsExport,
-		Options: []Option{{Fields: "follow", used: when(func(r *api.ScanRequest) bool { return r.Follow != nil }), Right: feed, Audit: AsExport}},
+		Options: []Option{
+			{Fields: "follow", used: when(func(r *api.ScanRequest) bool { return r.Follow != nil }), Right: feed, Audit: AsExport},
+			{Fields: "offline", used: when((*api.ScanRequest).GetOffline), Right: admin, Audit: Unaudited},
+		},
 		Plain: `table limit cursor index segment segments filter full after project count max_bytes tokens look_back_ms span duplicates
 			bulk max_checked inexact rows_of assumes`,
 	},

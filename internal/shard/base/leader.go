@@ -132,7 +132,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case l.table.Dropping && !l.outlastsDrop(req), l.sealing && !outlastsSeal(req):
 		req.Fail(l.gone())
 		return
-	case l.table.Restoring && isClients(req):
+	case l.table.Restoring && isClients(req) && !topology.ScansOffline(l.table, req.GetScan()):
 		req.Fail(topology.BeingRestored(l.table))
 		return
 	case l.awaitsCheck(req):

@@ -35,7 +35,7 @@ func (r records) GetThen(ctx context.Context, req *api.GetRequest, then func(*ap
 }
 
 func (r records) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
-	passThen(ctx, r.Server, (*gateway.Gateway).Query, (*gateway.Gateway).StartQuery, req, then)
+	passThen(r.checkingScans(ctx, req), r.Server, (*gateway.Gateway).Query, (*gateway.Gateway).StartQuery, req, then)
 }
 
 // BatchGet checks and charges each get as if it had come alone. So does BatchWrite with each write.
@@ -82,7 +82,18 @@ func (r records) ConsistentScan(ctx context.Context, req *api.ScanRequest) (*api
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	return pass(ctx, r.Server, (*gateway.Gateway).Query, req)
+	return pass(r.checkingScans(ctx, req), r.Server, (*gateway.Gateway).Query, req)
+}
+
+// checkingScans keeps a count from reading the table for a caller who may not.
+func (r records) checkingScans(ctx context.Context, req *api.QueryRequest) context.Context {
+	if !req.Count {
+		return ctx
+	}
+	return dispatch.WithScanCheck(ctx, func(ctx context.Context) error {
+		_, _, err := r.authorize(ctx, req.Table, api.Grant_SCAN)
+		return err
+	})
 }
 
 func (r records) Changes(ctx context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {

@@ -30,5 +30,4 @@ Filling in the table showed one more gap: `replicas verify --trust`, which rebui
 - It names the fields of a request, and not those of the messages within it.
 - A change's entry in the audit log is still written by its method, which alone knows what to leave out. The table only says that there is one.
 - The native protocol's rate goes by `Request.Calls`, since it divides a page among its shards.
-- A large count of one value may fall back on reading the table. For a `no-scans` key the Go client is then `forbidden`, while by HTTP the
-  count is made, and its cursor holds a record's key. That is by reading, and is not mended.
+- It does not see the scans that a node makes for a call. [A large count](../bugs/bug-count-scans-for-a-no-scans-key.md) asks for that right by itself.

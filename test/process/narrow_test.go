@@ -11,7 +11,21 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/record"
 )
+
+// startOfCensus returns the cursor of a count that is too large for one reading of its index, and so reads the table.
+func startOfCensus(t *testing.T, admin *client.Client) string {
+	catalog, err := admin.Catalog(t.Context())
+	must(t, err)
+	table := new(topology.View).Apply(catalog).TableNamed("people")
+	query := &api.QueryRequest{Match: record.Doc{}.With("email", record.Text("secret-email")), Count: true}
+	p, err := schema.NewIndex(table, topology.IndexNamed(table, "by_email").Definition).Plan(query)
+	must(t, err)
+	return p.CensusCursor(schema.CensusPlace{})
+}
 
 func TestNarrowGrantsAndTheRecordOfExports(t *testing.T) {
 	t.Parallel()
@@ -32,11 +46,12 @@ func TestNarrowGrantsAndTheRecordOfExports(t *testing.T) {
 	begun, err := admin.Changes(ctx, &api.ChangesRequest{Table: "people", Start: api.ChangesRequest_SNAPSHOT, Limit: 1})
 	must(t, err)
 	calls := map[string]string{
+		"indexes/by_email/query?timeout_ms=20000": fmt.Sprintf(`{"match": {"email": "secret-email"}, "count": true, "cursor": %q}`, startOfCensus(t, admin)),
 		"get": `{"key": {"id": "secret-a"}}`, "indexes/by_email/query": `{"match": {"email": "secret-email"}}`,
 		"scan": `{}`, "indexes/by_email/scan": `{}`, "indexes/by_email/duplicates": `{}`, "indexes/x/sample": `{"partition": ["email"]}`,
 		"changes": `{"start": "oldest"}`,
 	}
-	scans := []string{"scan", "indexes/by_email/scan", "indexes/by_email/duplicates", "indexes/x/sample"}
+	scans := []string{"scan", "indexes/by_email/scan", "indexes/by_email/duplicates", "indexes/x/sample", "indexes/by_email/query?timeout_ms=20000"}
 	for name, c := range map[string]struct {
 		grant     string
 		forbidden []string

@@ -22,6 +22,14 @@ import (
 
 func countsAllPages(req *api.QueryRequest) bool { return req.Count && (req.Limit == 0 || req.Total) }
 
+type scanCheckKey struct{}
+
+// WithScanCheck is for a node that counts on a caller's behalf. A census scans the table, and its cursors hold the keys of any
+// records, so the count ends with the error of mayScan before it begins one. Shards check a client's own scans.
+func WithScanCheck(ctx context.Context, mayScan func(context.Context) error) context.Context {
+	return context.WithValue(ctx, scanCheckKey{}, mayScan)
+}
+
 // countPage counts the rows in one page of a table, and returns the cursor of the next.
 type countPage func(ctx context.Context, cursor []byte) (rows schema.Tally, next []byte, _ error)
 
@@ -122,6 +130,11 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	x, local, err := d.indexOf(b.context(), req)
 	if err != nil {
 		return nil, err
+	}
+	if mayScan, checks := b.whole.Value(scanCheckKey{}).(func(context.Context) error); checks && !local {
+		if err := mayScan(b.context()); err != nil {
+			return nil, err
+		}
 	}
 	query, resumed := req.CloneVT(), schema.IsCensusCursor(req.Cursor)
 	if resumed {

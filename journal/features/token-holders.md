@@ -25,11 +25,11 @@ token's shard is down, though its items' shards serve.
 
 ## The choice
 
-SDKs give every transaction a token, so all would pay, and those tokens are never used twice. They are UUIDs of version 4.
-So only other tokens get the check. What stays open, each with an expected failure in `TestTheGoSDK`:
+SDKs give every transaction a token, so all pay, though those tokens are never used twice. They are UUIDs of version 4, and at first we
+spared all such. But [an application's own token is usually one too](../bugs/bug-random-token-for-other-items.md), so now every token gets the check.
 
-- An application's own random UUID that is used again for quite other items. Nothing tells it from an SDK's.
-- A token that is used again for other tables. No shard has both.
+A token that is used again for other tables stays open, with an expected failure in `TestTheGoSDK`. No shard has both calls. Only a place that all
+tables share would do, such as the catalog or one chosen table, and every transaction of the cluster would then depend on that.
 
 A transaction of 100 items has no room for the check either.
 

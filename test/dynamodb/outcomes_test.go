@@ -115,6 +115,7 @@ func (r *rig) tokenForOtherItems(t *testing.T) {
 		}
 	}
 	wantCode(t, put(named, "shop", "second"), "IdempotentParameterMismatchException")
+	wantCode(t, put(random, "shop", "second"), "IdempotentParameterMismatchException")
 	if must(r.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: new("shop"), Key: item{"pk": s("second"), "sk": n(0)}})).Item != nil {
 		t.Error("the refused call has been made")
 	}
@@ -126,7 +127,6 @@ func (r *rig) tokenForOtherItems(t *testing.T) {
 		wantCode(t, err, "IdempotentParameterMismatchException")
 		return nil
 	}
-	xfail.Known(t, "a random token for other items", taken(put(random, "shop", "second")))
 	xfail.Known(t, "a token for another table", taken(put(named, "elsewhere", "second")))
 }
 

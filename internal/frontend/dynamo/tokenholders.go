@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 
-	"github.com/google/uuid"
-
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
@@ -16,13 +14,12 @@ import (
 // A transaction's result is kept with its items, so a call that has the same ClientRequestToken and quite other items would
 // not find it. A further part, the token's holder, checks a key that is made from the token. Both calls meet there.
 //
-// That brings another shard into the transaction. SDKs draw a random UUID for every call that has no token, and never use
-// one twice, so those get no holder. journal/features/token-holders.md has the measurements.
+// That brings another shard into the transaction. The tokens that SDKs draw need no holder, but look like an application's
+// own random ones. journal/features/token-holders.md has the measurements.
 
 // addTokenHolders adds one for each table that is written to, as far as the transaction has room for parts.
 func (x *transaction) addTokenHolders(req *api.TransactRequest) {
-	id, err := uuid.Parse(x.token)
-	if x.token == "" || err == nil && id.Version() == 4 || version.Lacks(x.backend.Format(), version.ReusedTokens) {
+	if x.token == "" || version.Lacks(x.backend.Format(), version.ReusedTokens) {
 		return
 	}
 	null := &api.Operand{Value: record.Null()}

@@ -9,6 +9,10 @@
  * Once the witness has worked with an incarnation that the snapshot lacks, the resumed node must get no echo of itself, since
  * that would meet a challenge. A node starts again only if it has been resumed or restored, and then once.
  *
+ * A copy of the node's directory says that it is a guest while none of its run's replicas has taken part. An earlier run's may have, and it may be
+ * a snapshot too, so here any frame may say so. A guest gets an echo of itself, and the witness records nothing. That would hide a rollback from
+ * an incarnation that the witness has heard. Other copies are started beside the node and stopped again, any number of times.
+ *
  * Each -DNO_* removes one rule, and must fail.
  */
 #define INCARNATIONS 5
@@ -22,6 +26,8 @@ byte last = 1, backup, heardID, echoed, clock;
 /* The two highest ranks that the witness has heard, or one of them twice. */
 byte lower, higher;
 bool saved, resumed, knows, restored;
+/* A bit for each incarnation that the witness has ever heard. */
+byte heard;
 
 inline begin(above) {
   select(clock : 0 .. 3);
@@ -49,6 +55,13 @@ inline begin(above) {
 #else
 #define refuses(rank) (echoed >= rank || isStored(rank) || isBelow(rank))
 #endif
+#ifdef NO_CHECK_OF_GUESTS
+#define isGuest(i, r) (i != 0)
+#else
+#define isGuest(i, r) (i != heardID && !refuses(r))
+#endif
+
+#define admit(i, r) heardID = i; echoed = r; heard = heard | 1 << i; lower = (higher == 0 || r < higher -> r : higher); higher = max(higher, r)
 
 init {
   node.id = 1; node.rank = 1;
@@ -63,14 +76,28 @@ init {
 
     :: echoed = 0
 
+    /* A guest's frame. If the witness does not take it for one, it is like any other. */
+    :: isGuest(node.id, node.rank) -> assert(!(heard & 1 << node.id))
+
+    /* A frame of another copy, which never takes part. */
+    :: select(clock : 1 .. 4);
+       if
+       :: refuses(clock) -> echoed = higher
+       :: else ->
+#ifdef NO_GUESTS
+          admit(7, clock)
+#else
+          skip
+#endif
+       fi;
+       clock = 0
+
     /* A frame to the witness, and its echo. */
     :: true ->
        if
        :: node.id == heardID -> echoed = node.rank
        :: node.id != heardID && refuses(node.rank) -> echoed = higher
-       :: else ->
-          heardID = node.id; echoed = node.rank;
-          lower = (higher == 0 || node.rank < higher -> node.rank : higher); higher = max(higher, node.rank)
+       :: else -> admit(node.id, node.rank)
        fi;
        if
        :: heardID != node.id ->

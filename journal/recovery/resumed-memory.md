@@ -50,7 +50,7 @@ a rollback asks the witness where else it runs. A frame grows by another 24 byte
 A tester then started a copy beside a paused original and a dead third node, and stopped it again. The copy had recovered nothing, but its rank made the original forget its marker and wait for the dead node.
 So a copy now sends no rank until one of its replicas takes part in Raft, and peers keep what they know of the original meanwhile (`TestACopyOutranksItsOriginalOnlyOnceItHasTakenPart`).
 That alone did not mend it: the copy's first questions, which had just been let through the challenge, superseded the original as well. A copy's are held again.
-In `rollback_ranks.pml` such a copy is an incarnation that has yet to send its first frame.
+That rule had [two holes](../bugs/bug-copy-started-twice.md), and is now in `rollback_ranks.pml`.
 
 ## Not waiting for the dead
 

@@ -18,7 +18,7 @@ Each tester read code, and then showed its finds on unchanged programs, with a c
 Every batch of fixes had holes, and the last was no better than the first. Nobody has yet tried to break the last two fixes, of the lock file and of a pool's line.
 
 **A copy that is started twice.** A copy counts as a guest only in its first run, since the note that it has taken no part is in memory. After a second start it outranks its
-paused original, which then waits for a dead third node. The note should be stored with the incarnation. That changes a safety rule, so it needs the model first.
+paused original, which then waits for a dead third node. The note should be stored with the incarnation. That changes a safety rule, so it needs the model first. [It was mended later](../bugs/bug-copy-started-twice.md), without the note.
 
 ## The outside scripts
 

@@ -30,7 +30,7 @@ func (c *control) detectRollbacks(found *wire.NodeMeta) {
 		c.rankIncarnation(cfg.View)
 	}
 	run := rollback.Config{Incarnation: c.meta.Incarnation, Rank: c.meta.Rank, Run: cfg.Run, Start: cfg.Logs.FoundEnd()}
-	if c.verdict.Copy && c.meta.Incarnation != found.Incarnation {
+	if c.verdict.Copy {
 		run.IsGuest = c.host.terms.NoneTookPart
 	}
 	c.host.rollbacks.Detector = rollback.New(run)

@@ -1,7 +1,6 @@
 package rollback
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -16,9 +15,11 @@ import (
 //
 // A copy that is started by mistake, and stopped again, has taken nothing from its original. So until it takes part it is a guest.
 // Its stamps are echoed, so that it can meet challenges, but they replace nothing that is known of the original.
+// Such an echo would hide a rollback, and a run cannot tell what earlier or lost runs have done. So the peer decides: no
+// incarnation is its guest which it has heard, or would refuse.
 
-// guestRank is what a guest sends in place of its rank.
-const guestRank = math.MaxUint64
+// guestFlag is set in the rank that a guest sends.
+const guestFlag = 1 << 63
 
 // keptRanks bounds the ranks that are stored of a peer.
 const keptRanks = 8
@@ -43,12 +44,13 @@ func (d *Detector) IsGuest(node api.NodeID) bool {
 
 // admit hears a frame's stamp, unless that is of an incarnation which has been outranked.
 func (p *peer) admit(t *trailer) bool {
-	if t.rank == guestRank {
+	rank, same := t.rank&^guestFlag, t.stamp.incarnation == p.heard.incarnation
+	if t.rank&guestFlag != 0 && !same && !p.ranks.refuses(rank) {
 		p.guest = t.stamp
 		return true
 	}
 	p.guest = stamp{}
-	admitted := p.ranks.admit(t.rank, t.stamp.incarnation == p.heard.incarnation)
+	admitted := p.ranks.admit(rank, same)
 	if admitted {
 		p.hear(t.stamp)
 	}
@@ -65,7 +67,7 @@ type ranks struct {
 
 // admit reports whether a stamp counts. It does if it is of the incarnation that was admitted last.
 func (r *ranks) admit(rank uint64, same bool) bool {
-	if !same && len(r.heard) > 0 && (outranks(r.echoed, rank) || rank < r.heard[0] || slices.Contains(r.heard, rank)) {
+	if !same && r.refuses(rank) {
 		r.echoed = r.heard[len(r.heard)-1]
 		return false
 	}
@@ -73,6 +75,11 @@ func (r *ranks) admit(rank uint64, same bool) bool {
 		r.add(rank)
 	}
 	return true
+}
+
+// refuses is for the rank of another incarnation than the one that was admitted last.
+func (r *ranks) refuses(rank uint64) bool {
+	return len(r.heard) > 0 && (outranks(r.echoed, rank) || rank < r.heard[0] || slices.Contains(r.heard, rank))
 }
 
 func (r *ranks) add(rank uint64) {

@@ -66,7 +66,7 @@ type Config struct {
 	Incarnation, Run uint64
 	// Rank is the incarnation's, or 0 if that began before data format 7.
 	Rank uint64
-	// IsGuest, unless nil, reports whether the incarnation is on a copy, and has yet to take any part in Raft. See rank.go.
+	// IsGuest, unless nil, reports whether the run is on a copy, and has yet to take any part in Raft. See rank.go.
 	IsGuest func() bool
 	// Start is where the log ended when the run began.
 	Start uint64
@@ -112,7 +112,7 @@ func (d *Detector) Append(b []byte, to api.NodeID) []byte {
 	le := binary.LittleEndian
 	rank, echo, other, echoRank := d.cfg.Rank, p.heard, p.other, p.ranks.echoed
 	if d.cfg.IsGuest != nil && d.cfg.IsGuest() {
-		rank = guestRank
+		rank |= guestFlag
 	}
 	if p.guest != (stamp{}) {
 		echo, other, echoRank = p.guest, stamp{}, 0

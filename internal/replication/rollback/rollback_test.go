@@ -213,6 +213,26 @@ func TestACopyOutranksItsOriginalOnlyOnceItHasTakenPart(t *testing.T) {
 	}
 }
 
+// The snapshot is from while the copy was a guest. It has since taken part, and perhaps rebooted.
+func TestAResumedGuestIsNoticed(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		n, guest := newNodes(), true
+		n.begin(0, Config{Incarnation: 7, Rank: 2, Run: 7, IsGuest: func() bool { return guest }})
+		n.send(0, 1)
+		early := n[0].snapshot()
+		if guest = false; reboots {
+			n.send(0, 1)
+			n.reboot(0, 8)
+		}
+		n.sync(0)
+		n.send(0, 1)
+		n[0], guest = early, true
+		if n.send(0, 1); n.send(1, 0) {
+			t.Errorf("with a reboot %v, the rollback goes unnoticed", reboots)
+		}
+	}
+}
+
 // Its clock is behind, so it takes a rank that it has had before.
 func TestARestoredDiskStartsAgainOnlyOnce(t *testing.T) {
 	n := newNodes()

@@ -1421,9 +1421,11 @@ type BaseState struct {
 	// The part of that which the shard has inherited.
 	InheritedOrders uint64 `protobuf:"fixed64,46,opt,name=inherited_orders,json=inheritedOrders,proto3" json:"inherited_orders,omitempty"`
 	// Moves are recorded, and walks are exact. It is set for good by the first leader that hears of data format 6.
-	RecordsMoves  bool `protobuf:"varint,47,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordsMoves bool `protobuf:"varint,47,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	// Some ancestor has served, so the shard takes no loads whatever its definition says. From data format 7 on.
+	AncestorServed bool `protobuf:"varint,48,opt,name=ancestor_served,json=ancestorServed,proto3" json:"ancestor_served,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
@@ -1666,6 +1668,13 @@ func (x *BaseState) GetRecordsMoves() bool {
 	return false
 }
 
+func (x *BaseState) GetAncestorServed() bool {
+	if x != nil {
+		return x.AncestorServed
+	}
+	return false
+}
+
 // DirtyLog has an entry for each commit after its start.
 type DirtyLog struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1902,8 +1911,10 @@ type Final struct {
 	// The time of the last entry in the trails of the parent and its ancestors, or 0. There are none before format 5.
 	TrailUntilMs int64 `protobuf:"varint,52,opt,name=trail_until_ms,json=trailUntilMs,proto3" json:"trail_until_ms,omitempty"`
 	// As in BaseState.
-	MovedOrders   uint64 `protobuf:"fixed64,53,opt,name=moved_orders,json=movedOrders,proto3" json:"moved_orders,omitempty"`
-	RecordsMoves  bool   `protobuf:"varint,54,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	MovedOrders  uint64 `protobuf:"fixed64,53,opt,name=moved_orders,json=movedOrders,proto3" json:"moved_orders,omitempty"`
+	RecordsMoves bool   `protobuf:"varint,54,opt,name=records_moves,json=recordsMoves,proto3" json:"records_moves,omitempty"`
+	// The parent or one of its ancestors has served. From data format 7 on.
+	Served        bool `protobuf:"varint,55,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1997,6 +2008,13 @@ func (x *Final) GetMovedOrders() uint64 {
 func (x *Final) GetRecordsMoves() bool {
 	if x != nil {
 		return x.RecordsMoves
+	}
+	return false
+}
+
+func (x *Final) GetServed() bool {
+	if x != nil {
+		return x.Served
 	}
 	return false
 }
@@ -3154,7 +3172,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x9a\t\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xc3\t\n" +
 	"\tBaseState\x12 \n" +
 	"\vchecked_era\x18\xba\x04 \x01(\x06R\n" +
 	"checkedEra\x12\x19\n" +
@@ -3190,7 +3208,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05moves\x18, \x01(\v2\x18.ledgerline.wire.MoveLogR\x05moves\x12!\n" +
 	"\fmoved_orders\x18- \x01(\x06R\vmovedOrders\x12)\n" +
 	"\x10inherited_orders\x18. \x01(\x06R\x0finheritedOrders\x12#\n" +
-	"\rrecords_moves\x18/ \x01(\bR\frecordsMoves\"W\n" +
+	"\rrecords_moves\x18/ \x01(\bR\frecordsMoves\x12'\n" +
+	"\x0fancestor_served\x180 \x01(\bR\x0eancestorServed\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -3212,7 +3231,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"trail_next\x18\xb7\x02 \x01(\x04R\ttrailNext\x12\x1e\n" +
 	"\n" +
-	"trail_read\x18\xb8\x02 \x01(\x04R\ttrailRead\"\xe6\x02\n" +
+	"trail_read\x18\xb8\x02 \x01(\x04R\ttrailRead\"\xfe\x02\n" +
 	"\x05Final\x12*\n" +
 	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
@@ -3222,7 +3241,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\x12$\n" +
 	"\x0etrail_until_ms\x184 \x01(\x03R\ftrailUntilMs\x12!\n" +
 	"\fmoved_orders\x185 \x01(\x06R\vmovedOrders\x12#\n" +
-	"\rrecords_moves\x186 \x01(\bR\frecordsMoves\"\x8b\x01\n" +
+	"\rrecords_moves\x186 \x01(\bR\frecordsMoves\x12\x16\n" +
+	"\x06served\x187 \x01(\bR\x06served\"\x8b\x01\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x16\n" +

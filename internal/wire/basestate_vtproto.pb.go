@@ -529,6 +529,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.MovedOrders = m.MovedOrders
 	r.InheritedOrders = m.InheritedOrders
 	r.RecordsMoves = m.RecordsMoves
+	r.AncestorServed = m.AncestorServed
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -674,6 +675,7 @@ func (m *Final) CloneVT() *Final {
 	r.TrailUntilMs = m.TrailUntilMs
 	r.MovedOrders = m.MovedOrders
 	r.RecordsMoves = m.RecordsMoves
+	r.Served = m.Served
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Table = vtpb.CloneVT()
@@ -1922,6 +1924,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.RecordsMoves != that.RecordsMoves {
 		return false
 	}
+	if this.AncestorServed != that.AncestorServed {
+		return false
+	}
 	if !this.Captured.EqualVT(that.Captured) {
 		return false
 	}
@@ -2101,6 +2106,9 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if this.RecordsMoves != that.RecordsMoves {
+		return false
+	}
+	if this.Served != that.Served {
 		return false
 	}
 	if this.EraDue != that.EraDue {
@@ -4139,6 +4147,18 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.AncestorServed {
+		i--
+		if m.AncestorServed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RecordsMoves {
 		i--
 		if m.RecordsMoves {
@@ -4622,6 +4642,18 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.Served {
+		i--
+		if m.Served {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.RecordsMoves {
 		i--
@@ -6361,6 +6393,9 @@ func (m *BaseState) SizeVT() (n int) {
 	if m.RecordsMoves {
 		n += 3
 	}
+	if m.AncestorServed {
+		n += 3
+	}
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6514,6 +6549,9 @@ func (m *Final) SizeVT() (n int) {
 		n += 10
 	}
 	if m.RecordsMoves {
+		n += 3
+	}
+	if m.Served {
 		n += 3
 	}
 	if m.EraDue {
@@ -10853,6 +10891,26 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsMoves = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorServed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AncestorServed = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Captured", wireType)
@@ -11761,6 +11819,26 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsMoves = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Served = bool(v != 0)
 		case 125:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)

@@ -139,6 +139,8 @@ const (
 	OwnCursors Feature = Format7
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
 	RankedIncarnations Feature = Format7
+	// ServedAncestors has a shard take no loads if one that it came from has served.
+	ServedAncestors Feature = Format7
 	// SpentEscrows has a node that goes on without its escrow tell the witnesses so.
 	SpentEscrows Feature = Format7
 	// SpareExtents has each slot of the log's end file say twice where the log ends.

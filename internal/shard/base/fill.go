@@ -93,6 +93,7 @@ func (m *machine) inheritIfFinal() {
 		if f.Table.Version < oldest.Version {
 			oldest = f.Table
 		}
+		s.AncestorServed = s.AncestorServed || f.Served
 		s.TrailLeftBehindMs = max(s.TrailLeftBehindMs, f.TrailUntilMs)
 		s.InheritedOrders, s.RecordsMoves = s.InheritedOrders|f.MovedOrders, s.RecordsMoves || f.RecordsMoves
 	}

@@ -166,11 +166,14 @@ func (ld *loader) end(g *loading, applied bool) {
 	ld.queue()
 }
 
+// hasServed reports whether clients may have written some of the records. A child has its parents' oldest definition, which does not show that.
+func (m *machine) hasServed() bool { return !m.table.Restoring || m.state.AncestorServed }
+
 func (ld *loader) refusal() *api.Error {
 	switch l := ld.leader; {
 	case l.closed():
 		return l.gone()
-	case !l.table.Restoring || len(l.builds) > 0:
+	case l.hasServed() || len(l.builds) > 0:
 		return api.Errorf(api.Error_CONDITION_FAILED,
 			"table %q takes no loads, since it serves or has begun to build its indexes", l.table.Name)
 	case l.fullDisks.own != nil:

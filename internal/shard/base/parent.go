@@ -134,6 +134,7 @@ func (p *parent) answerPull(req *shard.Request) {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled || l.unchecked(l.term.View()), uint32(l.eraCount())
 				to.Final.CapturedApart = l.mayUse(version.DividedCommits)
+				to.Final.Served = l.hasServed() && l.mayUse(version.ServedAncestors)
 				to.Final.RecordsMoves, to.Final.MovedOrders = l.state.RecordsMoves, l.state.MovedOrders
 				to.Final.TrailUntilMs = max(l.state.TrailLeftBehindMs, trail.Rows(trailPrefix).LastMs(l.space))
 			}

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
@@ -55,6 +56,29 @@ func TestAShardThatHasServedTakesNoLoadThoughTheCatalogLosesItsOpening(t *testin
 	s.load("ann", written, `"n":1`).gets(api.Error_CONDITION_FAILED)
 	s.openTable()
 	s.expect(s.get("ann").succeeds().reply.GetGet().Version == written, "the write has been replaced")
+}
+
+func TestAChildTakesNoLoadIfOneOfItsAncestorsHasServed(t *testing.T) {
+	s := begin(t, offline)
+	first, id := s.Shard(s.table.Ranges[0].Shard), "ann" // Of equally old definitions, the child takes the first.
+	if s.home(id) == first {
+		id = "bob"
+	}
+	s.load(id, 0, `"n":1`).succeeds()
+	restore := first.BackUp()
+	s.openTable()
+	written := s.put(id, `"n":2`).version()
+	s.table.Restoring = true
+	s.BeginCatalogEra()
+	s.Publish(s.table)
+	restore()
+	s.Run(5 * time.Second)
+	s.mergeAll().completes()
+	s.load(id, written, `"n":1`).gets(api.Error_CONDITION_FAILED)
+	s.split(id).completes()
+	s.load(id, written, `"n":1`).gets(api.Error_CONDITION_FAILED)
+	s.openTable()
+	s.expect(s.get(id).succeeds().reply.GetGet().Version == written, "the write has been replaced")
 }
 
 func TestAChildGetsWhatIsLoadedBehindItsCopy(t *testing.T) {

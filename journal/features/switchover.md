@@ -23,6 +23,8 @@ The clusters share only the manifest, which is replaced by compare-and-swap. So 
 
 This narrows the time with two primaries and does not close it. An old side that reaches neither the bucket nor its `backup` cannot know. Closing it would take a
 lease from the bucket for every write, and then the bucket's outage would stop the primary.
+`TestAnOldSideCannotTellAPromotionFromAStoppedBackup` stages both histories. In one the backup has stopped, and the cluster must serve. In the other the standby has been promoted too, and the old side has heard nothing more.
+Nor can the standby wait instead, since a lost region and one that is cut off look the same to it.
 
 ## Consent
 

@@ -23,11 +23,11 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | Two machines are paused with their clocks | `TestAPausedMajorityCannotTellThatFromASilentThird` | |
-| A `ClientRequestToken` for other items | Two cases of `TestTheGoSDK` | |
+| A `ClientRequestToken` for other tables | A case of `TestTheGoSDK` | A call of 100 parts |
 | An import is resumed late | `TestAnImportThatIsResumedLateGoesByItsRecords` | |
-| Two CSV files give a column two kinds | `TestTwoCSVFilesGiveAnOfflineTablesColumnOneKind` | |
-| An index takes another's cursor | `TestACursorIsRefusedByAnotherIndexOfTheSameOrder` | |
-| The four that were found by reading; paging by `after`; two primaries; unseen jumps and fast uptimes | None | The first four are not staged yet. The others cannot be told from correct runs. |
+| Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
+| Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |
+| Paging by `after`; unseen jumps and fast uptimes | None | They cannot be told from correct runs. |
 
 ## Security
 
@@ -44,6 +44,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Entry | Test | Not shown |
 |---|---|---|
 | One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands |
+| A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
 | A reboot during a move | `TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup` | A dead incoming voter |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |

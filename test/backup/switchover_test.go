@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func lossNamedIn(refusal string) string {
@@ -147,6 +148,23 @@ func TestAnOldSideThatReadsOfAPromotionStopsAndATrialCanBeUndone(t *testing.T) {
 	p.refused(err, "is not of a cluster that took over")
 	p.check(west.followOnce(p.place, lossNamedIn(err.Error())))
 	west.has("accounts", east.read("accounts"))
+}
+
+// In both histories the old side gets the same calls, and hears nothing of its backup or the standby. It must serve in the first.
+func TestAnOldSideCannotTellAPromotionFromAStoppedBackup(t *testing.T) {
+	p := smallPair(t)
+	east, west := p.rig, p.standby
+	p.check(west.followOnce(p.place, ""))
+	if !east.takesWrites() {
+		t.Fatal("the first cluster takes no writes while its backup is stopped")
+	}
+	_, err := west.promoteHere("")
+	p.check(err)
+	var both error
+	if east.takesWrites() && west.takesWrites() {
+		both = errors.New("both sides take writes")
+	}
+	xfail.Known(t, "there are two primaries after an unplanned promotion", both)
 }
 
 // watched calls a function around each replacement of the manifest.

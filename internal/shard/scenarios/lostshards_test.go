@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -76,6 +78,25 @@ func TestABaseShardRefusesTheTokenOfALostSplitOrMerge(t *testing.T) {
 		s.judges("ann", ok, kept)
 		s.judges("ann", api.Error_INVALID, lost)
 	})
+}
+
+// Nothing was stored that tells the lost children from former shards, whose tokens must pass.
+func TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.format = version.Format6 })
+	restore := s.backUpAll()
+	s.split("ann").catchesUp().cutsOver()
+	lost := s.put("ann", `"n":2`).token()
+	restore()
+	s.split("ann").completes()
+	s.SetFormat(version.Format7)
+	s.Catalog = func(api.ShardID, *wire.CatalogRequest) *wire.CatalogReply {
+		return &wire.CatalogReply{Delta: s.View().Whole()}
+	}
+	var taken error
+	if s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Query{Query: &api.QueryRequest{Match: keyOf("ann"), Tokens: []string{lost}}}}).code() == ok {
+		taken = errors.New("the query is answered without the write")
+	}
+	xfail.Known(t, "the token of a split that was lost before format 7 passes", taken)
 }
 
 func TestAParentRefusesTheTokenOfAChildWhoseCutoverIsLost(t *testing.T) {

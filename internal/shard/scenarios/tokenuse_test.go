@@ -1,11 +1,14 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -76,6 +79,22 @@ func TestATokenIsNewAfterTenMinutesButNoCallCountsTwice(t *testing.T) {
 			s.expectCount("bob", 3)
 		})
 	}
+}
+
+// A result of format 6 names neither its call nor its time, so the new call looks like a late try of the old one.
+func TestATokenFromBeforeFormat7IsNewAfterTenMinutes(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.format = version.Format6 })
+	s.Run(time.Second)
+	s.sendUnderToken(0, false, "ann").succeeds()
+	s.SetFormat(version.Format7)
+	s.Run(schema.TokenLife(0) + 10*time.Second)
+	before := s.get("ann").succeeds().reply.GetGet().Version
+	s.sendUnderToken(2, true, "ann").succeeds()
+	var swallowed error
+	if s.get("ann").succeeds().reply.GetGet().Version == before {
+		swallowed = errors.New("the new call has the old one's answer")
+	}
+	xfail.Known(t, "a token from before format 7 outlasts its ten minutes", swallowed)
 }
 
 func TestARepeatThatTheClocksCannotPlaceIsRefused(t *testing.T) {

@@ -2861,7 +2861,9 @@ type StatusReply struct {
 	// The backups, and then the consumers of change feeds. Each lag is as of now.
 	Progress []*Progress `protobuf:"bytes,50,rep,name=progress,proto3" json:"progress,omitempty"`
 	// The time by which the cluster deletes, in milliseconds since 1970, or 0 if it has none yet. No jump of the clocks advances it.
-	AgreedTimeMs  int64 `protobuf:"varint,63,opt,name=agreed_time_ms,json=agreedTimeMs,proto3" json:"agreed_time_ms,omitempty"`
+	AgreedTimeMs int64 `protobuf:"varint,63,opt,name=agreed_time_ms,json=agreedTimeMs,proto3" json:"agreed_time_ms,omitempty"`
+	// The last few, in order. A backup learns from them of a jump of the clocks between two of its cuts. From format 7 on.
+	ClockSteps    []*ClockStep `protobuf:"bytes,64,rep,name=clock_steps,json=clockSteps,proto3" json:"clock_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2980,6 +2982,67 @@ func (x *StatusReply) GetAgreedTimeMs() int64 {
 	return 0
 }
 
+func (x *StatusReply) GetClockSteps() []*ClockStep {
+	if x != nil {
+		return x.ClockSteps
+	}
+	return nil
+}
+
+// ClockStep is a change of the cluster's time, forward or back, that its machines' uptimes do not account for.
+type ClockStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In milliseconds since 1970.
+	FromMs        int64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs          int64 `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockStep) Reset() {
+	*x = ClockStep{}
+	mi := &file_api_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockStep) ProtoMessage() {}
+
+func (x *ClockStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
+func (*ClockStep) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ClockStep) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *ClockStep) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3004,7 +3067,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3079,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3092,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3133,7 +3196,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3208,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[33]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3221,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -3204,7 +3267,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3279,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[34]
+	mi := &file_api_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3292,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -3267,7 +3330,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3342,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[35]
+	mi := &file_api_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3355,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -3335,7 +3398,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3410,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[36]
+	mi := &file_api_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3423,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -3405,7 +3468,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3480,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[37]
+	mi := &file_api_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3493,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -3503,7 +3566,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3578,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[38]
+	mi := &file_api_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3591,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -3567,7 +3630,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3642,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[39]
+	mi := &file_api_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3655,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Risk) GetTable() string {
@@ -3635,7 +3698,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3710,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[40]
+	mi := &file_api_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3723,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -3924,7 +3987,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\xdb\x03\n" +
+	"\rStatusRequest\"\x96\x04\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -3938,7 +4001,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x11 \x03(\v2\x16.ledgerline.v1.SettingR\bsettings\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
-	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\"\xc1\x03\n" +
+	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\x129\n" +
+	"\vclock_steps\x18@ \x03(\v2\x18.ledgerline.v1.ClockStepR\n" +
+	"clockSteps\"9\n" +
+	"\tClockStep\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xc1\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -4031,7 +4099,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -4066,41 +4134,42 @@ var file_api_admin_proto_goTypes = []any{
 	(*AuditEntry)(nil),           // 30: ledgerline.v1.AuditEntry
 	(*StatusRequest)(nil),        // 31: ledgerline.v1.StatusRequest
 	(*StatusReply)(nil),          // 32: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 33: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 34: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 35: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 36: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 37: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 38: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 39: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 40: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 41: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 42: ledgerline.v1.APIKey
-	(*Setting)(nil),              // 43: ledgerline.v1.Setting
-	(*Following)(nil),            // 44: ledgerline.v1.Following
-	(*FieldType)(nil),            // 45: ledgerline.v1.FieldType
-	(*Label)(nil),                // 46: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 47: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 48: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 49: ledgerline.v1.IndexDefinition
-	(*Unindexable)(nil),          // 50: ledgerline.v1.Unindexable
-	(*Index)(nil),                // 51: ledgerline.v1.Index
-	(*Spread)(nil),               // 52: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 53: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 54: ledgerline.v1.Progress
-	(*Node)(nil),                 // 55: ledgerline.v1.Node
-	(*Disk)(nil),                 // 56: ledgerline.v1.Disk
-	(*Shard)(nil),                // 57: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 58: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 59: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 60: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 61: ledgerline.v1.TopRequest
-	(*LoadBackupRequest)(nil),    // 62: ledgerline.v1.LoadBackupRequest
-	(*Delta)(nil),                // 63: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 64: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 65: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 66: ledgerline.v1.TopReply
-	(*LoadBackupReply)(nil),      // 67: ledgerline.v1.LoadBackupReply
+	(*ClockStep)(nil),            // 33: ledgerline.v1.ClockStep
+	(*NodeStatus)(nil),           // 34: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 35: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 36: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 37: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 38: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 39: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 40: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 41: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 42: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 43: ledgerline.v1.APIKey
+	(*Setting)(nil),              // 44: ledgerline.v1.Setting
+	(*Following)(nil),            // 45: ledgerline.v1.Following
+	(*FieldType)(nil),            // 46: ledgerline.v1.FieldType
+	(*Label)(nil),                // 47: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 48: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 49: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 50: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 51: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 52: ledgerline.v1.Index
+	(*Spread)(nil),               // 53: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 54: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 55: ledgerline.v1.Progress
+	(*Node)(nil),                 // 56: ledgerline.v1.Node
+	(*Disk)(nil),                 // 57: ledgerline.v1.Disk
+	(*Shard)(nil),                // 58: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 59: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 60: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 61: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 62: ledgerline.v1.TopRequest
+	(*LoadBackupRequest)(nil),    // 63: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 64: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 65: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 66: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 67: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 68: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -4119,80 +4188,81 @@ var file_api_admin_proto_depIdxs = []int32{
 	5,  // 13: ledgerline.v1.AlterRequest.promote:type_name -> ledgerline.v1.Promote
 	6,  // 14: ledgerline.v1.AlterRequest.demote:type_name -> ledgerline.v1.Demote
 	7,  // 15: ledgerline.v1.AlterRequest.follow_keys:type_name -> ledgerline.v1.FollowKeys
-	42, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	43, // 16: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	2,  // 17: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
-	43, // 18: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
-	44, // 19: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
-	42, // 20: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
-	45, // 21: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	46, // 22: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	44, // 18: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
+	45, // 19: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
+	43, // 20: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
+	46, // 21: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	47, // 22: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
 	15, // 23: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	47, // 24: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	48, // 25: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	46, // 26: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	47, // 27: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	47, // 28: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	48, // 24: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	49, // 25: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	47, // 26: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	48, // 27: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	48, // 28: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
 	17, // 29: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	49, // 30: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	50, // 31: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	50, // 30: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	51, // 31: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
 	17, // 32: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	51, // 33: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	52, // 34: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	53, // 35: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	52, // 33: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	53, // 34: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	54, // 35: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
 	23, // 36: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	53, // 37: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	54, // 37: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
 	0,  // 38: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
 	30, // 39: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	33, // 40: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	38, // 41: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	34, // 40: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	39, // 41: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	20, // 42: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	43, // 43: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
-	54, // 44: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	55, // 45: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	56, // 46: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	36, // 47: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	35, // 48: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	34, // 49: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	37, // 50: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	37, // 51: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	57, // 52: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	58, // 53: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	40, // 54: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 55: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 56: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	17, // 57: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	15, // 58: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
-	54, // 59: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	21, // 60: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	59, // 61: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	31, // 62: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	39, // 63: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	60, // 64: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	24, // 65: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	25, // 66: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	28, // 67: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	61, // 68: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	62, // 69: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
-	63, // 70: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	19, // 71: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	20, // 72: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	16, // 73: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	54, // 74: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	22, // 75: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	64, // 76: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	32, // 77: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	41, // 78: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	65, // 79: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	27, // 80: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	26, // 81: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	29, // 82: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	66, // 83: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	67, // 84: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
-	70, // [70:85] is the sub-list for method output_type
-	55, // [55:70] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	44, // 43: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
+	55, // 44: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	33, // 45: ledgerline.v1.StatusReply.clock_steps:type_name -> ledgerline.v1.ClockStep
+	56, // 46: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	57, // 47: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	37, // 48: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	36, // 49: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	35, // 50: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	38, // 51: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	38, // 52: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	58, // 53: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	59, // 54: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	41, // 55: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 56: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 57: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	17, // 58: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	15, // 59: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	55, // 60: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	21, // 61: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	60, // 62: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	31, // 63: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	40, // 64: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	61, // 65: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	24, // 66: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	25, // 67: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	28, // 68: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	62, // 69: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	63, // 70: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	64, // 71: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	19, // 72: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	20, // 73: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	16, // 74: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	55, // 75: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	22, // 76: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	65, // 77: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	32, // 78: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	42, // 79: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	66, // 80: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	27, // 81: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	26, // 82: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	29, // 83: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	67, // 84: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	68, // 85: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	71, // [71:86] is the sub-list for method output_type
+	56, // [56:71] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -4245,7 +4315,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -241,6 +241,7 @@ func (b *Backup) round(ctx context.Context) error {
 		return err
 	}
 	b.manifest.NoteAhead(cutUs, b.clock.aheadUs(ctx, b.client.Status, b.manifest, cutUs), time.Now())
+	b.manifest.NoteSteps(cutUs, b.clock.steps)
 	cutShort := b.noteCut(cutUs)
 	if err := b.manifest.Save(ctx, b.store); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 // agreed time, which follows no jump. A prune may have no cluster to ask, so each cut notes how far it is ahead of that.
 
 // askTimeEvery is how often a backup whose cuts are ahead asks whether an operator has accepted their time.
+// One whose cuts are far apart asks as often for the steps of the clocks.
 const askTimeEvery = time.Minute
 
 // StatusFunc asks a cluster for its status.
@@ -23,7 +24,11 @@ type StatusFunc func(context.Context, *api.StatusRequest) (*api.StatusReply, err
 
 // agreedTime goes by this machine's clock before data format 6, since a cluster then follows any jump itself.
 func agreedTime(ctx context.Context, status StatusFunc) (time.Time, error) {
-	switch reply, err := status(ctx, &api.StatusRequest{}); {
+	return agreedTimeIn(status(ctx, &api.StatusRequest{}))
+}
+
+func agreedTimeIn(reply *api.StatusReply, err error) (time.Time, error) {
+	switch {
 	case err != nil:
 		return time.Time{}, err
 	case version.Lacks(reply.Format, version.TimeCeiling):
@@ -39,6 +44,9 @@ func agreedTime(ctx context.Context, status StatusFunc) (time.Time, error) {
 type agreedClock struct {
 	// agreed is zero until the cluster has answered.
 	agreed, askedAt time.Time
+	// steps are those of the last answer. missed says that two cuts since then were far enough apart to hide a jump.
+	steps  []*api.ClockStep
+	missed bool
 }
 
 // aheadUs returns the AheadUs of a manifest's next cut. If the cluster cannot say, no time has passed since the last.
@@ -46,9 +54,11 @@ func (c *agreedClock) aheadUs(ctx context.Context, status StatusFunc, m *archive
 	ahead := func() int64 {
 		return max(clustertime.Error(time.UnixMicro(cutUs), c.agreed.Add(time.Since(c.askedAt))).Microseconds(), 0)
 	}
-	if c.agreed.IsZero() || ahead() > 0 && time.Since(c.askedAt) >= askTimeEvery {
-		if agreed, err := agreedTime(ctx, status); err == nil {
-			c.agreed, c.askedAt = agreed, time.Now()
+	c.missed = c.missed || clustertime.Error(time.UnixMicro(cutUs), time.UnixMicro(m.ThroughUs)) > 0
+	if c.agreed.IsZero() || (c.missed || ahead() > 0) && time.Since(c.askedAt) >= askTimeEvery {
+		reply, err := status(ctx, &api.StatusRequest{})
+		if agreed, err := agreedTimeIn(reply, err); err == nil {
+			*c = agreedClock{agreed: agreed, askedAt: time.Now(), steps: reply.ClockSteps}
 		}
 	}
 	switch {

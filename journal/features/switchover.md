@@ -64,7 +64,7 @@ So that a follower which dies just after a restore need not begin again, the fir
 The first version refused `--at` wherever a cut was beyond the agreed time. Three older tests failed at once: that time also loses every power cut, by 8 to 15 s in those tests.
 So a cut must also be ahead of the backup machine's clock. Keeping commit times under the agreed time lost for the same reason: they would fall behind after each outage.
 
-Left: a jump that no backup sees, since none cuts until the true time has caught up, and a jump of the backup's machine too that is never set right.
+That left a jump that no backup sees, since none cuts until the true time has caught up. [The catalog now keeps those](../bugs/bug-jump-between-two-cuts.md).
 
 ## The model
 

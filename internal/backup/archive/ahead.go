@@ -3,8 +3,10 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 )
 
@@ -25,12 +27,46 @@ func (m *Manifest) NoteAhead(cutUs, aheadUs int64, now time.Time) {
 		if span.AfterUs < m.Jump.BeforeUs { // This machine's clock may have jumped too, and been set right only now.
 			span.AfterUs = min(span.AfterUs, m.Jump.AfterUs)
 		}
-		for n := len(m.Fast); n > 0 && m.Fast[n-1].BeforeUs >= span.AfterUs; n-- {
-			span.AfterUs, m.Fast = min(span.AfterUs, m.Fast[n-1].AfterUs), m.Fast[:n-1]
-		}
-		m.Fast = append(m.Fast, span)
+		m.addFast(span)
 	}
 	m.AheadUs, m.FastUs = aheadUs, fastUs
+}
+
+// NoteSteps is like NoteAhead, for the jumps that the catalog has seen and that no cut may have. A step back shows that the clocks
+// were ahead since some earlier step if it returns them to about where they were before that. Otherwise it may itself be the error.
+func (m *Manifest) NoteSteps(cutUs int64, steps []*api.ClockStep) {
+	for i, back := range steps {
+		undone, gained := back.FromMs-back.ToMs, int64(0)
+		for _, step := range slices.Backward(steps[:i]) {
+			gained += step.ToMs - step.FromMs
+			// A jump that came or went with a reboot of all machines is only known together with their time off.
+			if slack := max(undone/4, leastSlack.Milliseconds()); undone > 0 && gained > 0 && max(gained-undone, undone-gained) <= slack {
+				if span := (Span{AfterUs: step.FromMs * 1000, BeforeUs: min(back.FromMs*1000, cutUs)}); m.hasMomentsIn(span) {
+					m.addFast(span)
+				}
+				break
+			}
+		}
+	}
+}
+
+const leastSlack = 5 * time.Second
+
+func (m *Manifest) hasMomentsIn(span Span) bool {
+	began := func(c *Copy) bool { return c.FromUs != 0 && c.FromUs < span.BeforeUs }
+	return span.BeforeUs > max(span.AfterUs, m.PrunedUs) && slices.ContainsFunc(m.Copies, began)
+}
+
+// addFast joins the spans that overlap.
+func (m *Manifest) addFast(span Span) {
+	m.Fast = slices.DeleteFunc(m.Fast, func(other Span) bool {
+		overlaps := other.AfterUs <= span.BeforeUs && span.AfterUs <= other.BeforeUs
+		if overlaps {
+			span = Span{AfterUs: min(span.AfterUs, other.AfterUs), BeforeUs: max(span.BeforeUs, other.BeforeUs)}
+		}
+		return overlaps
+	})
+	m.Fast = append(m.Fast, span)
 }
 
 func (m *Manifest) fastSpan(atUs int64) (_ Span, found bool) {

@@ -1,8 +1,13 @@
 package archive
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestNoMomentIsRestoredAtWhichCommitTimesWereAhead(t *testing.T) {
@@ -26,4 +31,44 @@ func TestNoMomentIsRestoredAtWhichCommitTimesWereAhead(t *testing.T) {
 	if err := m.CheckAhead(m.ThroughUs); err != nil || m.MayBeAheadUs(m.ThroughUs) != 990*s || len(m.Fast) != 2 {
 		t.Errorf("with the spans %v the last cut gets %v", m.Fast, err)
 	}
+}
+
+func TestOnlyAStepBackThatUndoesAJumpMakesMomentsFast(t *testing.T) {
+	const s = 1e6
+	for name, c := range map[string]struct {
+		steps [][2]int64 // from and to, in seconds
+		want  []Span
+	}{
+		"a jump that is set right":         {[][2]int64{{2000, 2600}, {2700, 2100}}, []Span{{2000 * s, 2700 * s}}},
+		"a power cut meanwhile":            {[][2]int64{{2000, 2600}, {2610, 2640}, {2700, 2100}}, []Span{{2000 * s, 2700 * s}}},
+		"a jump in two steps":              {[][2]int64{{2000, 2300}, {2310, 2610}, {2700, 2100}}, []Span{{2000 * s, 2700 * s}}},
+		"a jump beyond the cut":            {[][2]int64{{2000, 9000}, {9100, 2100}}, []Span{{2000 * s, 5000 * s}}},
+		"a jump before the backup":         {[][2]int64{{100, 700}, {800, 200}}, nil},
+		"a power cut, and a step back":     {[][2]int64{{1100, 1400}, {3000, 2980}}, nil},
+		"clocks that are slow for a while": {[][2]int64{{2000, 1400}, {1500, 2100}}, nil},
+	} {
+		m := &Manifest{Copies: []*Copy{{FromUs: 1000 * s}}}
+		var steps []*api.ClockStep
+		for _, step := range c.steps {
+			steps = append(steps, &api.ClockStep{FromMs: step[0] * 1000, ToMs: step[1] * 1000})
+		}
+		m.NoteSteps(5000*s, steps)
+		if m.NoteSteps(5000*s, steps); !slices.Equal(m.Fast, c.want) {
+			t.Errorf("after %s the fast spans are %v", name, m.Fast)
+		}
+	}
+}
+
+// All clocks, the backup's too, go from 2000 to 2600. In one history they were slow until then, and the moment 2620 is whole.
+// In the other they are fast from then on. The true moment 2620 is then at 3220, and a restore lacks the writes in between.
+func TestAJumpThatIsNeverSetRightLooksLikeACorrection(t *testing.T) {
+	const s = 1e6
+	m := &Manifest{Copies: []*Copy{{FromUs: 1000 * s}}, ThroughUs: 2000 * s}
+	m.NoteAhead(4000*s, 600*s, time.Unix(4000, 0))
+	m.NoteSteps(4000*s, []*api.ClockStep{{FromMs: 2000e3, ToMs: 2600e3}})
+	var lacking error
+	if m.CheckAhead(2620*s) == nil {
+		lacking = errors.New("the moment is restored")
+	}
+	xfail.Known(t, "a jump of all clocks that is never set right goes unnoticed", lacking)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -41,6 +42,39 @@ func TestAJumpOfAllClocksDeletesNothingUntilItIsAccepted(t *testing.T) {
 			s.sleep(15 * time.Second)
 			if s.agreedLead() < s.off.Abs()-powerCutCost {
 				s.fail("the accepted time has been forgotten")
+			}
+		})
+	}
+}
+
+// Whatever else happens, the last step back is that of the clocks, and the steps before it add up to about as much.
+func TestTheCatalogKeepsAJumpThatIsSetRight(t *testing.T) {
+	t.Parallel()
+	for seed := *first; seed < *first+min(*schedules, 24); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSessions(plainWorld(t, seed))
+			disturb := func() {
+				[]func(){func() {}, s.cutAllPower, s.restartCatalogInTurn}[seed%3]()
+				s.sleep(15 * time.Second)
+			}
+			isBack := func(step *api.ClockStep) bool { return step.ToMs < step.FromMs }
+			s.sleep(5 * time.Second)
+			if disturb(); slices.ContainsFunc(s.operator.status().GetClockSteps(), isBack) {
+				s.fail("sound clocks have stepped back")
+			}
+			began := s.trueTime()
+			for _, by := range []time.Duration{time.Hour, -time.Hour} {
+				for _, m := range s.shuffled() {
+					m.jumpClockBy(by)
+				}
+				s.sleep(oneOf(s.schedule, 0, 5*time.Second))
+				disturb()
+			}
+			m, steps := &archive.Manifest{Copies: []*archive.Copy{{FromUs: 1}}}, s.operator.status().GetClockSteps()
+			m.NoteSteps(began.Add(2*time.Hour).UnixMicro(), steps)
+			if m.CheckAhead(began.Add(20*time.Second).UnixMicro()) == nil || m.CheckAhead(began.Add(time.Hour).UnixMicro()) == nil {
+				s.fail("the steps %v since %d give the spans %v", steps, began.UnixMilli(), m.Fast)
 			}
 		})
 	}

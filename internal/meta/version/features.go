@@ -135,6 +135,8 @@ const (
 const (
 	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
 	LastingCursors Feature = Format7
+	// ClockSteps has the catalog keep the last jumps of the cluster's time, for backups that have not seen them.
+	ClockSteps Feature = Format7
 	// OwnCursors ties a query's cursor to the rows of its index, and not only to their order.
 	OwnCursors Feature = Format7
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.

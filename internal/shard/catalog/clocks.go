@@ -44,6 +44,8 @@ type timekeeper struct {
 	ceiling clustertime.Ceiling
 	// logged is the last ceiling that is logged or proposed, or nil.
 	logged *wire.TimeCeiling
+	// before is the origin of the cluster's time before the last vote, or zero if nobody knew it.
+	before time.Time
 }
 
 // reading is what a node's last heartbeat said of the time. It has nothing but `at` if that may have been long on its way.
@@ -123,7 +125,7 @@ func (k *timekeeper) vote(view *topology.View, heard census, called bool) {
 	if soFar.IsZero() && !byMost && (!waited || len(votes) < len(origins)) {
 		return
 	}
-	k.origin, k.dispute = origin, dispute(origins, origin)
+	k.before, k.origin, k.dispute = soFar, origin, dispute(origins, origin)
 	if k.capped {
 		k.moveCeiling(byMost)
 	}

@@ -291,6 +291,8 @@ type Error struct {
 	Cut bool `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
 	// With CONDITION_FAILED, for a single write with if_absent: a token that covers the write of the record which is there.
 	Token string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
+	// With that token, if the record was asked for: the shard has deleted no record after this version. From format 7 on.
+	NoDeleteAfter *uint64 `protobuf:"varint,13,opt,name=no_delete_after,json=noDeleteAfter,proto3,oneof" json:"no_delete_after,omitempty"`
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
@@ -416,6 +418,13 @@ func (x *Error) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Error) GetNoDeleteAfter() uint64 {
+	if x != nil && x.NoDeleteAfter != nil {
+		return *x.NoDeleteAfter
+	}
+	return 0
 }
 
 func (x *Error) GetClusterTimeMs() int64 {
@@ -3373,7 +3382,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xec\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xad\t\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3388,9 +3397,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x10\n" +
 	"\x03cut\x18\v \x01(\bR\x03cut\x12\x14\n" +
-	"\x05token\x18\f \x01(\tR\x05token\x12&\n" +
+	"\x05token\x18\f \x01(\tR\x05token\x12+\n" +
+	"\x0fno_delete_after\x18\r \x01(\x04H\x01R\rnoDeleteAfter\x88\x01\x01\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
-	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
+	"\x04item\x18\xc3\x01 \x01(\rH\x02R\x04item\x88\x01\x01\x12-\n" +
 	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\x12\x15\n" +
 	"\x05index\x18\x93\x02 \x01(\tR\x05index\"\x8c\x02\n" +
 	"\x04Code\x12\x0f\n" +
@@ -3433,7 +3443,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\tID_REUSED\x10\xc4\x01\x12\x10\n" +
 	"\vRECORD_BUSY\x10\xc5\x01\x12\x1a\n" +
 	"\x15TRANSACTION_TOO_LARGE\x10\xc6\x01B\t\n" +
-	"\a_lag_msB\a\n" +
+	"\a_lag_msB\x12\n" +
+	"\x10_no_delete_afterB\a\n" +
 	"\x05_item\"\xe4\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +

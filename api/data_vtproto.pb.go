@@ -47,6 +47,10 @@ func (m *Error) CloneVT() *Error {
 		copy(tmpBytes, rhs)
 		r.Record = tmpBytes
 	}
+	if rhs := m.NoDeleteAfter; rhs != nil {
+		tmpVal := *rhs
+		r.NoDeleteAfter = &tmpVal
+	}
 	if rhs := m.Item; rhs != nil {
 		tmpVal := *rhs
 		r.Item = &tmpVal
@@ -1099,6 +1103,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Token != that.Token {
+		return false
+	}
+	if p, q := this.NoDeleteAfter, that.NoDeleteAfter; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
@@ -2634,6 +2641,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.NoDeleteAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NoDeleteAfter))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
@@ -5582,6 +5594,9 @@ func (m *Error) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NoDeleteAfter != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NoDeleteAfter))
+	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
@@ -6988,6 +7003,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Token = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoDeleteAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoDeleteAfter = &v
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)

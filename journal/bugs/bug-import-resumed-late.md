@@ -16,9 +16,15 @@ The bookmark therefore keeps each shard's LSN from before the batch. If every LS
 | Keep the results for longer | It only moves the limit, and every write pays. |
 | A mark in the table for each line | It takes a transaction for each. |
 
-**Still open.** Any other write to the shard, a logged refusal, a split or a new leader makes a gap in those LSNs, and absent lines then stay in doubt. They are named, and the command fails.
+Any other write to the shard, a logged refusal or a new leader made a gap in those LSNs, so beside a running application all absent lines stayed in doubt.
+But only a delete makes a written record absent. So from format 7 the shard's refusal also says after which LSN it has deleted nothing, and an absent line is put if that is from before the batch.
+Each replica keeps that LSN in memory, and takes its start for a delete. The cases "busy" and "changed" of the test failed before.
 
-**Cost.** A resumed batch first sends one refused delete for each key, and two if its ids are forgotten.
+**Still open.** Lines stay in doubt if their shard has deleted something, as by expiry, or was split, or has restarted after other writes. So do those whose records others have written. They are named, and the command fails.
+Two histories leave the same shard once it has forgotten the results: line 1 was written and deleted while line 4 never arrived, or the reverse.
+Only a note that lasts until the import returns would tell them apart. That is a second kind of result, which splits and merges must carry and nobody may ever come to delete. It is not built.
+
+**Cost.** A resumed batch first sends one refused delete for each key, and two if its ids are forgotten. A replica keeps one more number in memory.
 
 ## A retry overtook an earlier line
 

@@ -57,7 +57,8 @@ func TestAnImportThatIsResumedLateGoesByItsRecords(t *testing.T) {
 	}{
 		"undisturbed": {},
 		"deleted":     {"delete deleted id=1", []int64{1, 4, 5, 6, 7, 8}, []int64{1, 4, 5, 6, 7, 8}},
-		"changed":     {"update changed id=1 --set by=shop", []int64{1, 4, 5, 6, 7, 8}, []int64{4, 5, 6, 7, 8}},
+		"changed":     {"update changed id=1 --set by=shop", []int64{1}, nil},
+		"busy":        {"put busy id=-1 by=shop", nil, nil},
 	} {
 		t.Run(table, func(t *testing.T) {
 			t.Parallel()
@@ -72,12 +73,12 @@ func TestAnImportThatIsResumedLateGoesByItsRecords(t *testing.T) {
 			if !slices.Equal(inDoubt, test.inDoubt) {
 				t.Errorf("the ids %v are in doubt", inDoubt)
 			}
-			if test.meanwhile != "" {
+			if table == "deleted" { // Line 1 was written and deleted. The shard would be the same had that been line 4.
 				var leftOut error
 				if slices.Contains(inDoubt, arriving) {
 					leftOut = errors.New("a line that never arrived is in doubt")
 				}
-				xfail.Known(t, "an import that is resumed late beside other writes leaves lines out", leftOut)
+				xfail.Known(t, "an import that is resumed late beside deletes leaves lines out", leftOut)
 			}
 			for id := range int64(lateLines) {
 				switch get := fmt.Sprintf("get %s id=%d", table, id); {

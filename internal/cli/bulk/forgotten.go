@@ -18,6 +18,7 @@ import (
 //
 //   - A record that is as its key's last line has it needs none of those lines.
 //   - A record whose version is from before the round has had none.
+//   - An absent record has had none if its shard has deleted nothing since the round began.
 //   - Each write takes the next LSN of its shard. If every LSN since the round began is the version of some record, nothing has
 //     been written over or deleted since. A line that is not in its record was then never written.
 //
@@ -37,6 +38,8 @@ type sight struct {
 	at      token.Position
 	token   string
 	version api.LSN
+	// noDeleteAfter is nil if the shard has not said.
+	noDeleteAfter *uint64
 	// known says that the record came, if there is one. It is as the first of the sent lines, or as the last.
 	known, isFirst, isLast bool
 }
@@ -133,6 +136,7 @@ func (s *sight) note(refusal *api.Error) {
 			s.at, s.token = at, refusal.Token
 		}
 	}
+	s.noDeleteAfter = refusal.NoDeleteAfter
 	s.version, s.known = refusal.Version, refusal.Version == 0 || len(refusal.Record) > 0
 	if has := record.Map(refusal.Record); len(s.sent) > 0 {
 		s.isFirst, s.isLast = record.Equal(has, record.Map(s.sent[0].doc)), record.Equal(has, record.Map(s.sent[len(s.sent)-1].doc))
@@ -179,6 +183,8 @@ func (s *sight) written(shard *shardSince) (count int, sure bool) {
 	undisturbed := shard.last-shard.before == api.LSN(len(shard.current))
 	switch {
 	case s.version != 0 && s.version <= shard.before:
+		return 0, true
+	case s.version == 0 && s.noDeleteAfter != nil && api.LSN(*s.noDeleteAfter) <= shard.before:
 		return 0, true
 	case undisturbed && s.known && s.isFirst:
 		return 1, true

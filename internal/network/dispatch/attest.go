@@ -205,16 +205,17 @@ func (q *inquiry) askSecond(named bool, now time.Duration) {
 
 // ask queues a request for an attestation, and reports whether it could. If the connection fails, the inquiry finds the reply late.
 func (l *link) ask(q *inquiry, replica api.ReplicaID) bool {
+	l.fetchParts()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.inquiries) >= maxUnanswered || l.hangUp == nil && !l.dial(q.shard) {
+	if l.owed.inquiries >= maxUnanswered || l.hangUp == nil && !l.dial(q.shard) {
 		return false
 	}
 	l.expect()
 	request := api.NativeRequest{Attest: &api.AttestRequest{Replica: replica, Leader: q.leader}}
 	l.enqueue(&request)
 	q.holders.Add(1)
-	l.inquiries[request.Id] = q
+	l.owed.add(waiter{id: request.Id, inquiry: q})
 	return true
 }
 

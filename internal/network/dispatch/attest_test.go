@@ -237,11 +237,11 @@ func TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt(t *testing.T) {
 	l := s.link(2)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.inquiries) != 1 {
-		t.Fatalf("%d inquiries wait for the silent follower", len(l.inquiries))
+	if l.owed.inquiries != 1 {
+		t.Fatalf("%d inquiries wait for the silent follower", l.owed.inquiries)
 	}
-	for _, q := range l.inquiries {
-		if holders := q.holders.Load(); holders < 1 {
+	for w := range l.owed.all() {
+		if holders := w.inquiry.holders.Load(); holders < 1 {
 			t.Errorf("the inquiry has %d holders", holders)
 		}
 	}

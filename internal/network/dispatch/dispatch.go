@@ -17,7 +17,8 @@
 //	stripe.go            a router, with its lock
 //	timer.go             the one timer, for the routers and the links
 //	link.go              the connection to a node, and whether that is alive
-//	reply.go             decoding what comes back on it
+//	owed.go              who waits for its replies
+//	reply.go, fields.go  decoding those
 //	lanes.go             further connections, to a node's other lanes
 //	local.go             the way to the process's own node
 //	attest.go            asking a follower beside a query, to spare its leader a round

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 const (
@@ -76,11 +77,9 @@ type link struct {
 	redialAt time.Time
 	// failure is what a try is told that cannot be sent.
 	failure *api.Error
-	waiting map[uint64]*call
-	// inquiries are waiting for attestations.
-	inquiries map[uint64]*inquiry
-	queue     *outbox.Queue
-	lastID    uint64
+	owed    owed
+	queue   *outbox.Queue
+	lastID  uint64
 
 	// watching says that the timer will check the link.
 	watching bool
@@ -99,6 +98,7 @@ type link struct {
 type connection struct {
 	conn  *framed.Conn
 	queue *outbox.Queue
+	parts *warm.List
 	// It is served by this lane, of so many that the node has.
 	lane, lanes int
 	// reader is nil unless a lane of a gateway's node reads it. flushDue says that this is about to call flushOnLane.
@@ -139,16 +139,17 @@ func (d *Dispatcher) link(node api.NodeID) *link {
 }
 
 func (d *Dispatcher) newLink(node api.NodeID) *link {
-	l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*call{}, inquiries: map[uint64]*inquiry{}}
+	l := &link{owner: d, node: node, queue: outbox.New()}
 	l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
 	return l
 }
 
 // send queues a try for the next flush, and returns its id.
 func (l *link) send(k *call) (uint64, *api.Error) {
+	l.fetchParts()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	full := l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered
+	full := l.queue.Bytes() >= maxQueuedBytes || l.owed.calls >= maxUnanswered
 	switch {
 	case l.hangUp == nil && !l.dial(k.request.Shard), full && l.suspect.Load():
 		return 0, l.failure
@@ -165,8 +166,14 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	}
 	l.expect()
 	k.routed.Bytes = l.enqueue(&k.request)
-	l.waiting[k.request.Id] = k
+	l.owed.add(waiter{id: k.request.Id, call: k})
 	return k.request.Id, nil
+}
+
+func (l *link) fetchParts() {
+	if open := l.open.Load(); open != nil {
+		open.parts.Fetch()
+	}
 }
 
 func (k *call) isLargeWrite() bool {
@@ -195,13 +202,13 @@ func (l *link) expect() {
 func (l *link) withdraw(id uint64, cancel bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.waiting, id)
+	l.owed.take(id)
 	if cancel && l.hangUp != nil {
 		l.put(&api.NativeRequest{Id: id, Cancel: true})
 	}
 }
 
-func (l *link) owes() bool { return len(l.waiting)+len(l.inquiries) > 0 || l.unheard || l.pinged }
+func (l *link) owes() bool { return l.owed.calls+l.owed.inquiries > 0 || l.unheard || l.pinged }
 
 func (l *link) enqueue(req *api.NativeRequest) (size int) {
 	l.lastID++
@@ -330,11 +337,13 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	replies := newReplyReader(conn, l.owner.config.LendReplies)
 	read := func(context.Context) error { return l.receive(replies) }
 	open := &connection{conn: conn, queue: l.queue, lane: api.LaneOf(hello.Shard, lanes), lanes: lanes, received: conn.Received()}
+	receive := func() error { return l.receive(replies) }
+	l.listParts(open, replies, receive)
 	if loop := l.owner.config.Loop; loop != nil {
-		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
+		read, err = loop.poller.Serve(conn.Socket(), receive)
 	} else if laneOf := l.owner.config.LaneOf; laneOf != nil {
 		open.readBy(laneOf(hello.Shard))
-		read, err = open.reader.Serve(conn.Socket(), func() error { return l.receive(replies) })
+		read, err = open.reader.Serve(conn.Socket(), receive)
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
@@ -344,6 +353,19 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	}
 	hangUp(err)
 	return context.Cause(ctx)
+}
+
+// listParts lists the memory that a request or a reply needs, so that all of it is fetched at once.
+func (l *link) listParts(open *connection, replies *replyReader, receive func() error) {
+	open.parts = &open.conn.Socket().Parts
+	warm.AddFunc(open.parts, receive)
+	warm.AddFunc(open.parts, open.conn.Allocate)
+	warm.AddRange(open.parts, l, &l.lanes)
+	warm.Add(open.parts, replies)
+	warm.Add(open.parts, open)
+	warm.Add(open.parts, open.queue)
+	warm.Add(open.parts, open.conn.Socket())
+	open.conn.ListParts(open.parts)
 }
 
 // openFramed makes a framed connection, which is closed when the context ends. It also returns how many lanes the node has.
@@ -387,9 +409,8 @@ func (l *link) receive(replies *replyReader) error {
 		if l.suspect.Load() {
 			l.suspect.Store(false)
 		}
-		k, q := l.waiting[reply.Id], l.inquiries[reply.Id]
-		delete(l.waiting, reply.Id)
-		delete(l.inquiries, reply.Id)
+		w := l.owed.take(reply.Id)
+		k, q := w.call, w.inquiry
 		l.mu.Unlock()
 		if reply.Error.GetAvoid() && now >= l.avoidAt {
 			l.avoidAt = now + avoidGap
@@ -421,11 +442,12 @@ func (l *link) fail(node *api.Node, cause error) {
 	defer l.mu.Unlock()
 	l.suspect.Store(true)
 	established := l.open.Swap(nil) != nil // Until then, no request is sent.
-	for id, k := range l.waiting {
-		k.tell(event{node: l.node, id: id, lost: err, received: established})
+	for w := range l.owed.all() {
+		if w.call != nil {
+			w.call.tell(event{node: l.node, id: w.id, lost: err, received: established})
+		}
 	}
-	clear(l.waiting)
-	clear(l.inquiries)
+	l.owed = owed{}
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)
 	l.pinged, l.unheard = false, false
 	l.queue = outbox.New()

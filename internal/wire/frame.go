@@ -13,8 +13,8 @@ const (
 	raftField, roundField, requestField, replyField = 4, 5, 6, 7 // of an Envelope
 	feedField, intentField                          = 9, 10      // of a Request
 	resolvedField, attemptField                     = 4, 3       // of a Feed, and of an Intent
-	// A FrameReader keeps the memory for so many envelopes, and for so many entries in each.
-	keptEnvelopes, keptEntries = 1024, 4
+	// A FrameReader keeps the memory for so many envelopes, and for so many entries.
+	keptEnvelopes, keptEntries = 1024, 1024
 )
 
 // FrameReader decodes one frame after another, as Frame.UnmarshalVTUnsafe would. Most envelopes hold a Raft message or
@@ -26,6 +26,7 @@ type FrameReader struct {
 	used       int // of the rafts
 	rounds     []*roundEnvelope
 	usedRounds int
+	entries    entrySlots
 }
 
 type roundEnvelope struct {
@@ -38,8 +39,28 @@ type raftEnvelope struct {
 	envelope Envelope
 	body     Envelope_Raft
 	message  RaftMessage
-	entries  [keptEntries]*RaftEntry
-	entry    RaftEntry
+}
+
+// entrySlots lends out the entries of a frame's messages. Those that are lent are at the front.
+type entrySlots struct {
+	all  []*RaftEntry
+	used int
+}
+
+func (s *entrySlots) next() *RaftEntry {
+	if s.used == len(s.all) {
+		s.all = append(s.all, &RaftEntry{})
+	}
+	s.used++
+	return s.all[s.used-1]
+}
+
+// takeBack empties all entries but the first so many.
+func (s *entrySlots) takeBack(kept int) {
+	for _, e := range s.all[kept:s.used] {
+		*e = RaftEntry{}
+	}
+	s.used = kept
 }
 
 // Read adds the contents of a serialized frame to r.Frame.
@@ -69,7 +90,7 @@ func (r *FrameReader) readEnvelope(data []byte) error {
 		r.rafts = append(r.rafts, &raftEnvelope{})
 	}
 	spare := r.rafts[r.used]
-	if spare.readUsual(data) {
+	if spare.readUsual(data, &r.entries) {
 		r.used, r.Envelopes = r.used+1, append(r.Envelopes, &spare.envelope)
 		return nil
 	}
@@ -117,13 +138,13 @@ func NewAnswer(reply *Reply) *Envelope {
 }
 
 func (e *raftEnvelope) assemble() *Envelope {
-	e.envelope.Body, e.body.Raft, e.message.Entries = &e.body, &e.message, e.entries[:0]
+	e.envelope.Body, e.body.Raft = &e.body, &e.message
 	return &e.envelope
 }
 
-// readUsual decodes, in one pass, a Raft message with at most one entry and no rare field, if it is
+// readUsual decodes, in one pass, a Raft message with no rare field, if it is
 // laid out as the generated code writes it. Otherwise it returns false, and leaves the envelope empty.
-func (e *raftEnvelope) readUsual(data []byte) bool {
+func (e *raftEnvelope) readUsual(data []byte, slots *entrySlots) bool {
 	in := inOrder(data)
 	to, from, hash := in.number(1), in.number(2), in.vectorHash()
 	body := inOrder(in.bytes(raftField))
@@ -135,14 +156,22 @@ func (e *raftEnvelope) readUsual(data []byte) bool {
 	m.Type, m.To, m.From = uint32(body.number(1)), api.ReplicaID(body.number(2)), api.ReplicaID(body.number(3))
 	m.Term, m.LogTerm = api.Term(body.number(4)), api.Term(body.number(5))
 	m.Index, m.Commit = body.number(6), body.number(7)
-	entry := inOrder(body.bytes(11))
-	if entry != nil {
-		e.entry.Term, e.entry.Data = api.Term(entry.number(1)), entry.bytes(3)
-		m.Entries = append(m.Entries, &e.entry)
+	var entry inOrder
+	first := slots.used
+	for len(entry) == 0 {
+		if entry = body.bytes(11); entry == nil {
+			break
+		}
+		slot := slots.next()
+		slot.Term, slot.Data = api.Term(entry.number(1)), entry.bytes(3)
 	}
 	if len(body)+len(entry) > 0 {
 		*e = raftEnvelope{}
+		slots.takeBack(first)
 		return false
+	}
+	if slots.used > first {
+		m.Entries = slots.all[first:slots.used:slots.used]
 	}
 	return true
 }
@@ -191,6 +220,9 @@ func (r *FrameReader) Reset() {
 	}
 	for _, e := range r.rounds[:r.usedRounds] {
 		*e = roundEnvelope{}
+	}
+	if r.entries.takeBack(0); len(r.entries.all) > keptEntries {
+		r.entries.all = nil
 	}
 	envelopes := r.Envelopes
 	if clear(envelopes); cap(envelopes) > keptEnvelopes {

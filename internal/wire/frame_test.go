@@ -100,14 +100,14 @@ func BenchmarkFrameReader(b *testing.B) {
 func TestUsualRaftMessagesAreReadTheQuickWay(t *testing.T) {
 	want := &Envelope{ToShard: 300, FromShard: 301, VectorHash: 1 << 63, Body: &Envelope_Raft{Raft: &RaftMessage{
 		Type: 3, To: 4, From: 5, Term: 6, LogTerm: 7, Index: 1 << 40, Commit: 9,
-		Entries: []*RaftEntry{{Term: 10, Data: []byte("data")}},
+		Entries: []*RaftEntry{{Term: 10, Data: []byte("data")}, {}, {Term: 11, Data: []byte("more")}},
 	}}}
 	var got raftEnvelope
-	if !got.readUsual(Encode(want)) || !proto.Equal(&got.envelope, want) {
+	if !got.readUsual(Encode(want), &entrySlots{}) || !proto.Equal(&got.envelope, want) {
 		t.Errorf("got %v", &got.envelope)
 	}
 	want.GetRaft().Lagging = true
-	if new(raftEnvelope).readUsual(Encode(want)) {
+	if new(raftEnvelope).readUsual(Encode(want), &entrySlots{}) {
 		t.Error("a rare field was passed over")
 	}
 }

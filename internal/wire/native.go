@@ -4,42 +4,7 @@ import "github.com/ledgerline/ledgerline/api"
 
 // FromNative returns what a client asks of a shard. For a ping, that is nothing.
 func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
-	all := &struct { // The usual operations are allocated with the request.
-		request Request
-		write   Request_Write
-		get     Request_Get
-		query   Request_Query
-	}{write: Request_Write{native.Write}, get: Request_Get{native.Get}, query: Request_Query{native.Query}}
-	req := &all.request
-	req.CatalogVersion, req.TimeoutMs, req.NextHop = native.CatalogVersion, native.TimeoutMs, native.NextHop
-	ops := 0
-	if native.Write != nil {
-		req.Op, ops = &all.write, ops+1
-	}
-	if native.Get != nil {
-		req.Op, ops = &all.get, ops+1
-	}
-	if native.Scan != nil {
-		req.Op, ops = &Request_Scan{Scan: native.Scan}, ops+1
-	}
-	if native.Query != nil {
-		req.Op, req.Attester, ops = &all.query, native.Attester, ops+1
-	}
-	if native.Changes != nil {
-		req.Op, ops = &Request_Changes{Changes: native.Changes}, ops+1
-	}
-	if native.Load != nil {
-		req.Op, ops = &Request_Load{Load: native.Load}, ops+1
-	}
-	if native.BulkWrite != nil {
-		req.Op, ops = &Request_BulkWrite{BulkWrite: native.BulkWrite}, ops+1
-	}
-	if native.Transact != nil {
-		req.Op, ops = &Request_Transact{Transact: native.Transact}, ops+1
-	}
-	if native.TransactGet != nil {
-		req.Op, ops = &Request_TransactGet{TransactGet: native.TransactGet}, ops+1
-	}
+	ops := countOps(native)
 	switch {
 	case ops == 0:
 		return nil, nil
@@ -48,7 +13,47 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 	case native.Shard <= api.CatalogShard:
 		return nil, api.Errorf(api.Error_INVALID, "shard %d holds no records", native.Shard)
 	}
+	all := &struct { // The usual operations are allocated with the request.
+		request Request
+		write   Request_Write
+		get     Request_Get
+		query   Request_Query
+	}{write: Request_Write{native.Write}, get: Request_Get{native.Get}, query: Request_Query{native.Query}}
+	req := &all.request
+	req.CatalogVersion, req.TimeoutMs, req.NextHop = native.CatalogVersion, native.TimeoutMs, native.NextHop
+	switch {
+	case native.Write != nil:
+		req.Op = &all.write
+	case native.Get != nil:
+		req.Op = &all.get
+	case native.Scan != nil:
+		req.Op = &Request_Scan{Scan: native.Scan}
+	case native.Query != nil:
+		req.Op, req.Attester = &all.query, native.Attester
+	case native.Changes != nil:
+		req.Op = &Request_Changes{Changes: native.Changes}
+	case native.Load != nil:
+		req.Op = &Request_Load{Load: native.Load}
+	case native.BulkWrite != nil:
+		req.Op = &Request_BulkWrite{BulkWrite: native.BulkWrite}
+	case native.Transact != nil:
+		req.Op = &Request_Transact{Transact: native.Transact}
+	default:
+		req.Op = &Request_TransactGet{TransactGet: native.TransactGet}
+	}
 	return req, nil
+}
+
+func countOps(n *api.NativeRequest) (ops int) {
+	for _, has := range [...]bool{
+		n.Write != nil, n.Get != nil, n.Scan != nil, n.Query != nil, n.Changes != nil,
+		n.Load != nil, n.BulkWrite != nil, n.Transact != nil, n.TransactGet != nil,
+	} {
+		if has {
+			ops++
+		}
+	}
+	return ops
 }
 
 // Native returns a shard's reply as a client gets it.

@@ -146,10 +146,13 @@ func unescape(b []byte) []byte {
 
 // PrefixEnd returns the least key above all that begin with prefix, or nil if
 // there is none. There always is one if the prefix begins with a value.
-func PrefixEnd(prefix []byte) []byte {
+func PrefixEnd(prefix []byte) []byte { return PrefixEndIn(nil, prefix) }
+
+// PrefixEndIn is PrefixEnd, in the memory of an empty slice if that has room.
+func PrefixEndIn(room, prefix []byte) []byte {
 	for i := len(prefix) - 1; i >= 0; i-- {
 		if prefix[i] != 0xff {
-			end := bytes.Clone(prefix[:i+1])
+			end := append(room, prefix[:i+1]...)
 			end[i]++
 			return end
 		}

@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -76,12 +77,13 @@ type Plan struct {
 // Plan checks a query, but for its tokens.
 func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 	defer contain.Panic(contain.As(&err))
-	value, err := x.Value(q.GetMatch())
+	value, err := x.AppendValue(make([]byte, 0, 2*len(q.GetMatch())), q.GetMatch()) // with room for its end
 	if err != nil {
 		return nil, err
 	}
+	value, room := slices.Clip(value), value[len(value):]
 	p := &Plan{
-		Value: value, Lo: value, Hi: keys.PrefixEnd(value),
+		Value: value, Lo: value, Hi: keys.PrefixEndIn(room, value),
 		Descending: q.Descending, Consistent: q.Consistent, index: x,
 	}
 	if q.Lower != nil {

@@ -133,7 +133,9 @@ func (r *replica) saveApplied() {
 // commitToEngine stores the machine's writes, its state and the applied position, atomically and without a sync.
 func (r *replica) commitToEngine() {
 	r.applied.State = r.machine.State()
-	r.space.Set(appliedKey, wire.Encode(r.applied))
+	encoded := wire.Append(r.set.encodedState, r.applied)
+	r.space.Set(appliedKey, encoded)
+	r.set.encodedState = wire.Emptied(encoded)
 	r.applied.State = nil
 	r.space.Commit()
 }

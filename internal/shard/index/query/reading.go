@@ -29,6 +29,14 @@ type candidate struct {
 	absent bool
 }
 
+// reading is the one that is under way. As variables of a closure, its fields would each be allocated.
+type reading struct {
+	// It may take so many more entries, and bytes of their fields.
+	want, fieldBytes  int
+	keyBytes, skipped int
+	last              []byte
+}
+
 // read takes up to want entries of [lo, hi), and no further one once their fields have some size. It keeps the trusted
 // ones as rows, and makes the others pending. It returns false if the request has failed.
 func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
@@ -36,40 +44,42 @@ func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
 	if !sc.beginReading() {
 		return false
 	}
-	// An entry's included fields may trail its record, so they satisfy no filter.
-	needsRecord := sc.plan.Whole || sc.plan.Filtered()
-	var last []byte
-	rowsBefore, size, keyBytes, skipped := len(sc.found), 0, 0, 0
-	sc.readTo = nil
-	s.entries.Scan(sc.plan.Plan, lo, hi, func(e state.Entry, trusted bool) bool {
-		trusted = trusted && !needsRecord
-		// A trusted row in reserve for each one in doubt usually saves a second reading.
-		enough := want <= 0 && (!trusted || -want >= len(sc.pending))
-		spent := sc.checked+len(sc.pending) >= sc.maxChecked() || skipped >= maxSkipped
-		if enough || spent || size >= fieldBytes || keyBytes >= sharedRoundBytes {
-			sc.readTo = last
-			return false
-		}
-		last = e.Key
-		switch {
-		case !sc.plan.Spans(e.Key):
-			skipped++
-			return true
-		case sc.hasMet(e):
-			return true
-		case trusted:
-			sc.found = append(sc.found, e)
-		default:
-			sc.pending, keyBytes = append(sc.pending, candidateOf(e)), keyBytes+len(e.Key)
-		}
-		want, size = want-1, size+len(e.Fields)
-		return true
-	})
-	sc.skipped = skipped
+	rowsBefore := len(sc.found)
+	sc.readTo, sc.reading = nil, reading{want: want, fieldBytes: fieldBytes}
+	s.entries.Scan(sc.plan.Plan, lo, hi, sc.take)
+	sc.skipped, sc.reading = sc.reading.skipped, reading{}
 	if sc.plan.LookBack > 0 {
 		sc.addDeparted(lo, hi)
 	}
 	sc.addHidden(s.entries.Hidden(lo, hi), rowsBefore)
+	return true
+}
+
+// take is shown the next entry of a reading, and reports whether that goes on.
+func (sc *scan) take(e state.Entry, trusted bool) bool {
+	r := &sc.reading
+	// An entry's included fields may trail its record, so they satisfy no filter.
+	trusted = trusted && !sc.plan.Whole && !sc.plan.Filtered()
+	// A trusted row in reserve for each one in doubt usually saves a second reading.
+	enough := r.want <= 0 && (!trusted || -r.want >= len(sc.pending))
+	spent := sc.checked+len(sc.pending) >= sc.maxChecked() || r.skipped >= maxSkipped
+	if enough || spent || r.fieldBytes <= 0 || r.keyBytes >= sharedRoundBytes {
+		sc.readTo = r.last
+		return false
+	}
+	r.last = e.Key
+	switch {
+	case !sc.plan.Spans(e.Key):
+		r.skipped++
+		return true
+	case sc.hasMet(e):
+		return true
+	case trusted:
+		sc.found = append(sc.found, e)
+	default:
+		sc.pending, r.keyBytes = append(sc.pending, candidateOf(e)), r.keyBytes+len(e.Key)
+	}
+	r.want, r.fieldBytes = r.want-1, r.fieldBytes-len(e.Fields)
 	return true
 }
 

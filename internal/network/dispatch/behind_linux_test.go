@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // The test stands in for the link's reader, which a busy process may not run for long.
@@ -47,7 +48,7 @@ func TestOtherReplicasAreAskedOnlyOnceTheLeadersAnswersHaveBeenRead(t *testing.T
 	leader := d.link(1)
 	conn := framed.Open(t.Context(), near, framed.FromClient, "", nil)
 	leader.hangUp = func(error) {}
-	leader.open.Store(&connection{conn: conn, queue: leader.queue})
+	leader.open.Store(&connection{parts: new(warm.List), conn: conn, queue: leader.queue})
 	if _, err := far.Write([]byte{0}); err != nil {
 		t.Fatal(err)
 	}

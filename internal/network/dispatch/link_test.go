@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // A try for a node that is cut off is soon answered by another replica, and withdrawn. Its connection must not be left to TCP's back-off.
@@ -77,7 +78,7 @@ func TestAFullLaneWritesAGatewaysRequestsTogether(t *testing.T) {
 	d := New(Config{})
 	defer d.Close()
 	l, lane := d.link(1), &fullLane{}
-	open := &connection{conn: framed.Open(t.Context(), near, framed.FromClient, "", nil), queue: l.queue}
+	open := &connection{parts: new(warm.List), conn: framed.Open(t.Context(), near, framed.FromClient, "", nil), queue: l.queue}
 	open.readBy(lane)
 	l.open.Store(open)
 	for round := 1; round <= 2; round++ {

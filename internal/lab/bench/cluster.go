@@ -294,6 +294,8 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	}
 	if c.byGateway() {
 		c.garbagePerOperation = garbageByGateway
+	} else if !c.Blocking {
+		c.garbagePerOperation = garbageByLoops
 	}
 	var shops []traffic.Store
 	secure := c.web.Transport.(*http.Transport).TLSClientConfig

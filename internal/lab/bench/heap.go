@@ -17,8 +17,8 @@ import (
 // journal/speed/clients-garbage.md has the measurements.
 
 const (
-	// An operation is expected to leave at most so many bytes, by the Go client or by another protocol.
-	usualGarbage, garbageByGateway = 3 << 10, 16 << 10
+	// An operation is expected to leave at most so many bytes: by blocking calls, by the Go client's loops, or by another protocol.
+	usualGarbage, garbageByLoops, garbageByGateway = 3 << 10, 1 << 10, 16 << 10
 
 	collectionInterval = 20 * time.Second
 	minGarbage         = 256 << 20

@@ -21,6 +21,8 @@ type delivery struct {
 	from api.NodeID
 	// parts has two for each endpoint: one for its plain envelopes, and then one for its urgent ones.
 	parts []part
+	// filled is for whoever is posting: the parts that have envelopes. To look at all would fetch them all from memory.
+	filled []*part
 	// holders counts the parts that are posted, and whoever is posting them.
 	holders atomic.Int32
 }
@@ -74,20 +76,22 @@ func (d *delivery) post(envelopes []*wire.Envelope) {
 		if isUrgent(e) {
 			i++
 		}
-		d.parts[i].envelopes = append(d.parts[i].envelopes, e)
-	}
-	for i := range d.parts {
-		switch p := &d.parts[i]; {
-		case len(p.envelopes) == 0:
-		case p.to.lane.Backlog() > maxBacklog:
-			d.host.dropped.Add(1)
-			p.empty()
-		default:
-			p.chargeAnswers()
-			d.holders.Add(1)
-			p.to.post(p.urgent, p.take)
+		p := &d.parts[i]
+		if p.envelopes = append(p.envelopes, e); len(p.envelopes) == 1 {
+			d.filled = append(d.filled, p)
 		}
 	}
+	for _, p := range d.filled {
+		if p.to.lane.Backlog() > maxBacklog {
+			d.host.dropped.Add(1)
+			p.empty()
+			continue
+		}
+		p.chargeAnswers()
+		d.holders.Add(1)
+		p.to.post(p.urgent, p.take)
+	}
+	d.filled = d.filled[:0]
 }
 
 func (d *delivery) take(p *part) {

@@ -54,9 +54,9 @@ type Config struct {
 	// calls a second from an event loop of its own. See journal/speed/asynchronous-client.md.
 	Loop *Loop
 	// LendReplies makes the reply that a callback gets, with all its records and strings, valid only until the callback
-	// returns. Errors, and the replies to blocking calls, stay the caller's. It saves about half of a call's garbage. It
+	// returns. Errors, and the replies to blocking calls, stay the caller's. A usual write or query then leaves no garbage. It
 	// is off since a reply that is kept would change. Turn it on if the callbacks copy whatever they keep, and the
-	// collector shows in your profile. See journal/speed/asynchronous-client.md.
+	// collector shows in your profile. See journal/speed/clients-garbage.md.
 	LendReplies bool
 }
 

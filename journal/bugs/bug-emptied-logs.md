@@ -17,9 +17,12 @@ The new segment's name is not among those that the rotation has listed.
 | Drop the older segments too | Not built. Those that are still whole spare a follower a snapshot, and the usual compaction drops the damaged ones after a minute. |
 | Name the segments otherwise | It changes the format, and `*` matches any name. |
 
-**Cost.** Nothing while the files are left alone. With all three logs emptied under load, the next write took 4.9 and 5.0 s on a busy machine.
+**A hole in that fix.** Logrotate closes the file, which tells the node at once. A file that is emptied by its path is found only by the check every 5 s. A tester stopped all nodes in order within that time,
+and the cluster was down for good in four runs of five. A stop now checks the files once more (`TestNodesThatAreStoppedJustAfterTheirLogsWereEmptiedGoOn` failed before).
+
+**Cost.** One more check at a stop. With all three logs emptied by their paths under load, the next write took 4.9 and 5.0 s on a busy machine.
 A follower that is behind may need a snapshot. A rotation that takes its time over the files can restart a node more than once.
 
-**Not covered.** A crash between the emptying and the end of the flush, and entries that a start has read from the log and not yet applied. Both count as damage, as before.
+**Not covered.** A rotation while the nodes are stopped, a crash between the emptying and the end of the flush, and entries that a start has read from the log and not yet applied. All count as damage, as before.
 
 **Tests.** `TestNodesGoOnAfterAllTheirLogsAreEmptied`, on real processes under load and with a power cut afterwards, failed before. `TestARewrittenLogHasAllThatItsStateLacks` covers the log alone.

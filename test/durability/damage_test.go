@@ -244,6 +244,22 @@ func TestNodesPutBackTheLogsThatACleanUpDeletes(t *testing.T) {
 	l.verify()
 }
 
+// A file that is emptied by its path is never closed, so the node is not told of it, and has yet to look.
+func TestNodesThatAreStoppedJustAfterTheirLogsWereEmptiedGoOn(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.write(10)
+	for _, node := range []int{a, b, c} {
+		paths, err := filepath.Glob(filepath.Join(l.Nodes()[node].Dir, "log/*.log"))
+		must(t, err)
+		for _, path := range paths {
+			must(t, os.Truncate(path, 0))
+		}
+		l.Terminate(node)
+	}
+	l.restart(a, b, c)
+	l.recovers(b)
+}
+
 // As logrotate's copytruncate does, one file after another. Only the nodes' memory then has their votes and their last entries.
 func TestNodesGoOnAfterAllTheirLogsAreEmptied(t *testing.T) {
 	l := newLab(t, 3, 1000, smallLog...)

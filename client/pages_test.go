@@ -151,6 +151,33 @@ func TestACountOfAnIndexAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
 	wantError(t, err, ErrInvalid)
 }
 
+// The index is slow, or has too many rows for one reading.
+func TestACallerWhoMayNotScanCountsByWalkingTheIndex(t *testing.T) {
+	f, failing := newFake(t), false
+	f.catalog.Format = version.Format7
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case req.Query == nil:
+			return &api.NativeReply{Error: api.Errorf(api.Error_FORBIDDEN, "no scans")}
+		case req.Query.Total:
+			return &api.NativeReply{Query: &api.QueryReply{Count: 300, StoppedEarly: true}}
+		case failing:
+			return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+		case req.Query.Cursor == "":
+			return &api.NativeReply{Query: &api.QueryReply{Count: 1000, Cursor: "further"}}
+		}
+		return &api.NativeReply{Query: &api.QueryReply{Count: 7}}
+	}
+	x, query := f.dial(patient).Table("t").Index("x"), Query{Match: record.Doc{}.With("id", record.Int(1))}
+	count, err := x.Count(t.Context(), query)
+	if wantError(t, err, nil); count != 1007 {
+		t.Errorf("it counts %d", count)
+	}
+	f.with(func() { failing = true })
+	_, err = x.Count(t.Context(), query)
+	wantError(t, err, ErrInvalid)
+}
+
 // The census of the table does not end in its first call, and an old node could not go on with it.
 func TestALongCountDuringAnUpgradeSaysThatItIsInexact(t *testing.T) {
 	f := newFake(t)

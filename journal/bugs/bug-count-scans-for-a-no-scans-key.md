@@ -9,6 +9,9 @@ It was worse than we had listed: a caller can make up that cursor, so the count 
 
 **Fix.** The node asks for the caller's right to scan before it reads the table. To encrypt the cursor would need a key that all nodes share, and would leave the key able to make the whole table be read.
 
-**Cost.** Such a count is now `forbidden` for that key by every protocol, as it was by the Go client. Counts of a local index, which read one partition, are not affected.
+**Our first fix refused ordinary counts.** It made such a count `forbidden`, as it was by the Go client. But a count also turns to the table when it is merely slow.
+A tester got 403 for 3,000 rows, with a filter and a short timeout, or beside a paused node. Now that caller's count adds up the pages of an exact walk, in the Go client too.
 
-**Test.** `TestNarrowGrantsAndTheRecordOfExports` failed before.
+**Cost.** Such a count is `cursor_expired` if a row crosses its cursor. Counts of a local index, which read one partition, are not affected.
+
+**Tests.** `TestNarrowGrantsAndTheRecordOfExports` and `TestACallerWhoMayNotScanCountsByWalkingTheIndex` each failed before their fix.

@@ -16,6 +16,7 @@ import (
 // A count without a limit has each record that matches all along exactly once, also over several calls. The pages of
 // an index cannot be added up for that, since a row may move from one into another. So an index is counted in one reply of
 // its shard, or else by a census of its table (schema/census.go). journal/indexes/one-reading.md has the alternatives.
+// A caller who may not scan the table gets the pages of a walk instead, which fails if a row crosses its cursor.
 //
 // A node of data format 4 cannot go on with a census. Until the format rises, one that does not end within its first call
 // is therefore dropped, and the index's pages are added up, as such a node does with every count. The replies say so.
@@ -25,7 +26,7 @@ func countsAllPages(req *api.QueryRequest) bool { return req.Count && (req.Limit
 type scanCheckKey struct{}
 
 // WithScanCheck is for a node that counts on a caller's behalf. A census scans the table, and its cursors hold the keys of any
-// records, so the count ends with the error of mayScan before it begins one. Shards check a client's own scans.
+// records, so the count begins none if mayScan refuses. Shards check a client's own scans.
 func WithScanCheck(ctx context.Context, mayScan func(context.Context) error) context.Context {
 	return context.WithValue(ctx, scanCheckKey{}, mayScan)
 }
@@ -37,7 +38,7 @@ type countPage func(ctx context.Context, cursor []byte) (rows schema.Tally, next
 func addUp(b *budget, cursor []byte, count countPage) (total schema.Tally, _ []byte, _ error) {
 	for {
 		rows, next, err := count(b.context(), cursor)
-		if err != nil && b.mayStopEarly() {
+		if err != nil && b.mayStopEarly() && !isForbidden(err) {
 			return total, cursor, nil
 		} else if err != nil {
 			return schema.Tally{}, nil, err
@@ -73,13 +74,19 @@ func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.Que
 		return nil, err
 	}
 	if page.Cursor != "" || page.StoppedEarly {
-		if counted, err := d.census(b, req); req.Total || counted.GetCursor() == "" {
+		switch counted, err := d.census(b, req); {
+		case isForbidden(err):
+			req.Total, b.advanced = false, false
+			return d.countPages(b, req)
+		case req.Total || counted.GetCursor() == "":
 			return counted, err
 		}
 	}
 	goesOn := page.Cursor != ""
 	return &api.QueryReply{Count: page.Count, Sums: page.Sums, Cursor: page.Cursor, StoppedEarly: goesOn, Inexact: goesOn, LagMs: page.LagMs}, nil
 }
+
+func isForbidden(err error) bool { return err != nil && asError(err).Code == api.Error_FORBIDDEN }
 
 func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
 	lag := new(uint32)
@@ -97,7 +104,8 @@ func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryRep
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.QueryReply{Cursor: string(cursor), StoppedEarly: len(cursor) > 0, Inexact: req.Index != "", LagMs: lag}
+	reply := &api.QueryReply{Cursor: string(cursor), StoppedEarly: len(cursor) > 0, LagMs: lag}
+	reply.Inexact = req.Index != "" && (req.Inexact || version.Lacks(d.View().Format, version.ExactWalks))
 	reply.Count, reply.Sums = uint64(total.Count), total.Sums(len(req.Sum))
 	return reply, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/sys/blocking"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 // napping says that some goroutine of the process rests, and has kept its processor.
@@ -33,6 +34,6 @@ type courtesy struct{ bytes int }
 func (c *courtesy) after(key, value []byte) {
 	if c.bytes += len(key) + len(value) + bytesPerKey; c.bytes >= bytesInSlice {
 		c.bytes = 0
-		sched.GiveWay()
+		spin.GiveWay()
 	}
 }

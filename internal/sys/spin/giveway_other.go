@@ -1,0 +1,6 @@
+//go:build !linux
+
+package spin
+
+// GiveWay does nothing here.
+func GiveWay() {}

@@ -23,6 +23,8 @@ The clusters share only the manifest, which is replaced by compare-and-swap. So 
 
 This narrows the time with two primaries and does not close it. An old side that reaches neither the bucket nor its `backup` cannot know. Closing it would take a
 lease from the bucket for every write, and then the bucket's outage would stop the primary.
+`TestAnOldSideCannotTellAPromotionFromAStoppedBackup` stages both histories. In one the backup has stopped, and the cluster must serve. In the other the standby has been promoted too, and the old side has heard nothing more.
+Nor can the standby wait instead, since a lost region and one that is cut off look the same to it.
 
 ## Consent
 
@@ -62,7 +64,7 @@ So that a follower which dies just after a restore need not begin again, the fir
 The first version refused `--at` wherever a cut was beyond the agreed time. Three older tests failed at once: that time also loses every power cut, by 8 to 15 s in those tests.
 So a cut must also be ahead of the backup machine's clock. Keeping commit times under the agreed time lost for the same reason: they would fall behind after each outage.
 
-Left: a jump that no backup sees, since none cuts until the true time has caught up, and a jump of the backup's machine too that is never set right.
+That left a jump that no backup sees, since none cuts until the true time has caught up. [The catalog now keeps those](../bugs/bug-jump-between-two-cuts.md).
 
 ## The model
 

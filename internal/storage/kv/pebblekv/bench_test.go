@@ -40,6 +40,7 @@ var settings = []struct {
 	{"separate values", separate(10)},
 	{"separate deeply", separate(40)},
 	{"base level 8", func(o *pebble.Options) { o.LBaseMaxBytes *= 2 }},
+	{"tenfold levels", func(o *pebble.Options) { o.Experimental.LevelMultiplier = 10 }},
 	{"no read sampling", func(o *pebble.Options) { o.Experimental.ReadSamplingMultiplier = -1 }},
 	{"index blocks 64 KB", func(o *pebble.Options) { o.Levels[0].IndexBlockSize = 64 << 10 }},
 	{"minlz", compression(sstable.FastestCompression)},

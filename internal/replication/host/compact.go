@@ -15,6 +15,11 @@ const keepDamagedFor = time.Minute
 func (c *control) compact() {
 	cfg := &c.host.cfg
 	segment, excess := cfg.Logs.Excess()
+	// If the engine began its own flush just before, ours would wait for that and then follow it at once. Each flush
+	// deepens level 0, and the log would meanwhile outgrow its spare files. So one flush serves both.
+	if !excess && cfg.FlushIsNear != nil && cfg.FlushIsNear() {
+		segment, excess = cfg.Logs.NearExcess()
+	}
 	if !excess && c.Now() > keepDamagedFor && c.host.Stats().Damaged == 0 {
 		segment, excess = cfg.Logs.DamagedSegment()
 	}

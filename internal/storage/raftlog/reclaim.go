@@ -27,7 +27,12 @@ func (s *Store) retain() int64 {
 // Excess reports whether the log has outgrown RetainBytes, and if so the last
 // segment that should go. It asks for half at once, since each round costs the
 // owner a flush. It never names the segment that is being written.
-func (s *Store) Excess() (segment uint64, ok bool) {
+func (s *Store) Excess() (segment uint64, ok bool) { return s.excessAt(4) }
+
+// NearExcess is Excess for an owner that is about to flush anyway. Three quarters of RetainBytes are then enough.
+func (s *Store) NearExcess() (segment uint64, ok bool) { return s.excessAt(3) }
+
+func (s *Store) excessAt(quarters int64) (segment uint64, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var newer int64
@@ -38,7 +43,7 @@ func (s *Store) Excess() (segment uint64, ok bool) {
 			segment = uint64(s.mu.segments[i-1].number)
 		}
 	}
-	if newer < retain {
+	if newer < retain*quarters/4 {
 		return 0, false
 	}
 	return segment, true

@@ -18,6 +18,16 @@ const minFlushTableBytes, maxFlushTableBytes = 2 << 20, 8 << 20
 // Flush returns once every earlier commit is durable.
 func (e *Engine) Flush() { e.must(e.flushIf(func() bool { return true })) }
 
+// FlushIsNear reports whether the buffers will soon be large enough for a flush, and none is under way.
+func (e *Engine) FlushIsNear() bool {
+	const near = 0.9
+	if !e.flushing.TryLock() {
+		return false
+	}
+	defer e.flushing.Unlock()
+	return e.buffers.flushes() >= near
+}
+
 // flushIfDue flushes buffers that are large enough, or that have waited for long enough.
 func (e *Engine) flushIfDue() {
 	e.must(e.flushIf(func() bool { return e.stale.Load() || e.buffers.flushes() >= 1 }))

@@ -236,3 +236,25 @@ func TestOverwrittenValuesAreFreedAndRunsStayFew(t *testing.T) {
 		t.Errorf("one key holds %d bytes, and a space that is read has %d runs", held, runs)
 	}
 }
+
+func TestAFlushIsNearOnlyBeforeItBegins(t *testing.T) {
+	e := uncompacted(t)
+	e.crew.Stop()
+	s := e.Space(1)
+	for n := 0; !e.FlushIsNear(); n++ {
+		s.Set(rowKey(n), make([]byte, 64<<10))
+		s.Commit()
+	}
+	if share := e.buffers.flushes(); share < 0.8 || share >= 1 {
+		t.Errorf("a flush is near once the buffers hold %.2f of one", share)
+	}
+	must(t, e.flushIf(func() bool {
+		if e.FlushIsNear() {
+			t.Error("a flush is near while one is under way")
+		}
+		return true
+	}))
+	if e.FlushIsNear() {
+		t.Error("a flush is near just after one")
+	}
+}

@@ -20,6 +20,9 @@ The new segment's name is not among those that the rotation has listed.
 **A hole in that fix.** Logrotate closes the file, which tells the node at once. A file that is emptied by its path is found only by the check every 5 s. A tester stopped all nodes in order within that time,
 and the cluster was down for good in four runs of five. A stop now checks the files once more (`TestNodesThatAreStoppedJustAfterTheirLogsWereEmptiedGoOn` failed before).
 
+The same tester ran the real logrotate, which was still going through the segments when the nodes started again. A start took that for a failed disk, and the process ended, in five runs of six. Nothing was lost.
+Such a run now ends in order too, and a segment that shrinks while it is read is a gap (`TestALogThatLosesAFileDuringTheStartEndsTheRunInOrder` and `TestASegmentThatIsEmptiedWhileItIsReadIsAGap` failed before).
+
 **Cost.** One more check at a stop. With all three logs emptied by their paths under load, the next write took 4.9 and 5.0 s on a busy machine.
 A follower that is behind may need a snapshot. A rotation that takes its time over the files can restart a node more than once.
 

@@ -1,8 +1,11 @@
 package host
 
 import (
+	"errors"
+
 	"github.com/ledgerline/ledgerline/internal/replication/trust"
 	"github.com/ledgerline/ledgerline/internal/storage/fingerprint"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -53,13 +56,18 @@ func (c *control) openLog() {
 
 	c.detectRollbacks(found)
 	c.storeMeta(func() {})
-	if _, err := cfg.Logs.Sync(); err != nil {
-		cfg.Fatal(err)
-	}
+	c.host.syncAtStart()
 	cfg.Marker.Begin(cfg.Run, cfg.Logs.Durable())
 	c.host.rollbacks.Advance(cfg.Logs.Durable())
 	cfg.Logs.OnSync(func(position uint64) {
 		cfg.Marker.Advance(position)
 		c.host.rollbacks.Advance(position)
 	})
+}
+
+// syncAtStart leaves the loss of a file for Run to report, since the node saves its log only at the end of a run.
+func (h *Host) syncAtStart() {
+	if _, err := h.cfg.Logs.Sync(); err != nil && !errors.Is(err, raftlog.ErrFileGone) {
+		h.cfg.Fatal(err)
+	}
 }

@@ -121,7 +121,9 @@ func (r *recovery) replaySegment(number uint32) error {
 		return err
 	}
 	r.bytes = slices.Grow(r.bytes[:0], g.size)[:g.size]
-	if _, err := io.ReadFull(io.NewSectionReader(g.file, 0, int64(g.size)), r.bytes); err != nil {
+	if n, err := g.file.ReadAt(r.bytes, 0); errors.Is(err, io.EOF) { // Another program has just cut it short.
+		g.size, r.bytes = n, r.bytes[:n]
+	} else if err != nil {
 		return errors.Join(err, g.file.Close()) // That is no gap: the bytes may all be there.
 	}
 	var intact bool

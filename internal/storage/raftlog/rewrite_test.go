@@ -51,3 +51,39 @@ func TestARewrittenLogHasAllThatItsStateLacks(t *testing.T) {
 		}
 	}
 }
+
+// emptying empties the first segment between the look at its size and its reading.
+type emptying struct{ vfs.FS }
+
+type emptiedFile struct {
+	vfs.File
+	path string
+}
+
+func (e emptying) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := e.FS.OpenReadWrite(path, category, options...)
+	if err != nil || filepath.Base(path) != "0000000001.log" {
+		return file, err
+	}
+	return emptiedFile{file, path}, nil
+}
+
+func (f emptiedFile) ReadAt(b []byte, offset int64) (int, error) {
+	if err := os.Truncate(f.path, 0); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestASegmentThatIsEmptiedWhileItIsReadIsAGap(t *testing.T) {
+	cfg := config(vfs.Default)
+	cfg.Dir = filepath.Join(t.TempDir(), "log")
+	l := fill(t, mustOpen(t, cfg), 20)
+	l.SetHardState(1, 0, 20)
+	summarize(t, l)
+	must(t, l.store.Close())
+	cfg.FS = emptying{vfs.Default}
+	if l := reopenLog(t, cfg); len(l.store.Damage()) == 0 || !l.Align(20, 1) {
+		t.Errorf("the damage is %v", l.store.Damage())
+	}
+}

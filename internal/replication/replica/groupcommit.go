@@ -68,7 +68,7 @@ func (s *Set) commitInterval() time.Duration {
 	return cmp.Or(s.CommitInterval, DefaultCommitInterval<<s.doublings)
 }
 
-// SetRoundTrip takes the usual time of a round trip between the cluster's nodes.
+// SetRoundTrip takes the usual time of a round trip between the cluster's nodes, or 0 if they are near.
 func (s *Set) SetRoundTrip(trip time.Duration) {
 	s.doublings = 0
 	for 2*DefaultCommitInterval<<s.doublings <= min(tripsInInterval*trip, longestCommitInterval) {

@@ -83,7 +83,7 @@ func NewLoop(clock Clock) *Loop {
 // Load returns the share of its time that the loop has lately worked for. Any goroutine may ask.
 func (p *Loop) Load() float64 { return math.Float64frombits(p.load.Load()) }
 
-// SetRoundTrip takes the usual time of a round trip between the cluster's nodes. Any goroutine may call it.
+// SetRoundTrip takes the usual time of a round trip between the cluster's nodes, or 0 if they are near. Any goroutine may call it.
 func (p *Loop) SetRoundTrip(trip time.Duration) { p.trip.Store(int64(trip)) }
 
 // Step gives each lane one turn, for a simulation. It reports whether any had

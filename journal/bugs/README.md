@@ -355,6 +355,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Clocks that jumped ahead expired live records](bug-clocks-that-jump-ahead.md)
 - [A pause that stopped a leader's clocks gave stale logins](paused-clocks.md)
 - [Logins waited 4 s beside a stalled base shard and a dead follower](bug-logins-wait-for-a-dead-third.md)
+- [A login that raced a change of its email waited 4 s after a follower's death](bug-login-that-races-a-change-waits.md)
 
 ## Reboots, power cuts and planned stops
 

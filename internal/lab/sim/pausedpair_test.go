@@ -130,6 +130,27 @@ func TestALoginDoesNotWaitLongForAThirdThatIsSilent(t *testing.T) {
 	}
 }
 
+// The entry is trusted as the login comes, and the base shard that is asked in place of the third no longer has the email.
+func TestALoginThatRacesAChangeDoesNotWaitForAThirdThatIsSilent(t *testing.T) {
+	t.Parallel()
+	p := newPausedPair(t, true)
+	p.isolate(0, time.Minute)
+	query := &api.QueryRequest{Table: users, Index: p.table.Indexes[0].Name, Match: fields{"email": "old"}.Encode()}
+	change := p.load.newWrite(api.WriteRequest_UPDATE, users, fields{"id": p.id}, fields{"email": "new"})
+	writer := p.newClient("writer")
+	writer.timeout = 10 * time.Second
+	p.after(20*time.Millisecond, func() { writer.write(change, func(*api.WriteReply) {}) })
+	slowest, found := time.Duration(0), map[int]bool{}
+	for until := p.now + 50*time.Millisecond; p.now < until; p.sleep(100 * time.Microsecond) {
+		c, began := p.newClient("reader"), p.now
+		c.first, c.timeout, c.neverInquires = p.leader.node, 10*time.Second, true
+		c.query(query, func(page *api.QueryReply) { slowest, found[len(page.GetRecords())] = max(slowest, p.now-began), true })
+	}
+	if p.sleep(11 * time.Second); !found[0] || !found[1] || slowest > 50*time.Millisecond {
+		t.Errorf("the slowest login took %v, and the numbers of records were %v", slowest, found)
+	}
+}
+
 func TestAPageGoesByAThirdClockThatWasHeardOnce(t *testing.T) {
 	t.Parallel()
 	p := newPausedPair(t, false)

@@ -116,13 +116,13 @@ func (s *Server) timedBarrier(req *shard.Request, p plan, done func()) {
 	s.term.Barrier(req, func() { then(done) })
 }
 
-// hedge follows a barrier whose clocks cannot vouch for the lease. It tries the second way, beside another. Only a hit ends the lookup.
+// hedge follows a barrier whose clocks cannot vouch for the lease. It tries the second way, beside another, and after a miss the third.
 //
 // The source may be stalled, so it also waits for a lease that begins from now on, which the catalog can give. That needs no clock.
 func (s *Server) hedge(req *shard.Request, p plan) {
 	holders, aside := s.state.Holders(p.Value), p
 	aside.hedges = true
-	s.findOwner(req, aside, holders, func() {})
+	s.findOwner(req, aside, holders, func() { s.lookUpAfterBarrier(req, p) })
 	if len(holders) != 1 {
 		return
 	}

@@ -348,6 +348,7 @@ func (r *replica) peerDown(node api.NodeID) {
 	} else if r.leader != 0 && r.nodeOf(r.leader) == node {
 		r.vacancy = cause.ElectedLeaderDown
 		r.leaderLost(stagger)
+		r.set.noteOrphan(r)
 	}
 }
 

@@ -41,6 +41,9 @@ func (l *Lane) Schedule(class cause.Class, account uint64, request Request, job 
 }
 
 func (l *Lane) startJobs(q *jobQueue) {
+	if l.Writes.held && classes[q.class].writes {
+		return
+	}
 	atOnce := 1
 	if l.open < noClients {
 		atOnce = classes[q.class].idleJobs

@@ -47,6 +47,8 @@ type Share struct {
 	// clock is what the flow that ran last had used before that. A flow that has been idle begins there.
 	clock           time.Duration
 	posted, pausing bool
+	// held keeps all jobs waiting, as a blocked link does its own.
+	held bool
 }
 
 // flow is the jobs of one account for one link, in order.
@@ -107,7 +109,19 @@ func (s *Share) hasTime() bool {
 	return s.spent < s.limit && (!s.running || s.spent+s.lane.Now()-s.began < s.limit)
 }
 
-func (s *Share) blocked(link uint32) bool { return link != 0 && s.Blocked != nil && s.Blocked(link) }
+func (s *Share) blocked(link uint32) bool {
+	return s.held || link != 0 && s.Blocked != nil && s.Blocked(link)
+}
+
+// HoldWrites says whether writes that have yet to begin must wait, and the jobs of the classes that write. It is for moments
+// only. Their wait is no sign of overload meanwhile.
+func (l *Lane) HoldWrites(held bool) {
+	if l.Writes.held = held; !held {
+		for _, q := range l.jobs {
+			l.startJobs(q)
+		}
+	}
+}
 
 func (s *Share) run(work func()) (took time.Duration) {
 	if s.running {

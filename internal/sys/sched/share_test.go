@@ -109,3 +109,32 @@ func TestWritesGetAThirdOfLongTurns(t *testing.T) {
 		t.Errorf("beside 30 ms of other work, writes had %d ms", done)
 	}
 }
+
+func TestHeldWritesAndBuildsWaitWithoutSeemingLateAndLookupsDoNot(t *testing.T) {
+	d := newDiary()
+	pass := func() []string {
+		for range 20 {
+			d.clock.now += time.Millisecond
+			for d.Turn() {
+			}
+		}
+		ran := slices.DeleteFunc(d.entries, func(e string) bool { return e == "flush" })
+		d.entries = nil
+		return slices.Sorted(slices.Values(ran))
+	}
+	d.HoldWrites(true)
+	d.Writes.Do(d.job(1, "write", 0))
+	d.Reads.Do(d.job(1, "read", 0))
+	d.Schedule(cause.Bulk, 0, nil, func(func()) { d.note("build")() })
+	d.Schedule(cause.Replication, 0, nil, func(func()) { d.note("copy")() })
+	if ran := pass(); !slices.Equal(ran, []string{"copy", "read"}) {
+		t.Errorf("during the hold %q have run", ran)
+	}
+	if delay, _ := d.Writes.Sweep(); delay != 0 {
+		t.Errorf("the hold counts as a delay of %v", delay)
+	}
+	d.HoldWrites(false)
+	if ran := pass(); !slices.Equal(ran, []string{"build", "write"}) {
+		t.Errorf("after the hold %q have run", ran)
+	}
+}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"cmp"
 	"context"
 	"errors"
@@ -100,6 +101,16 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 		before, since := c.metrics(), time.Now()
 		fetches[0] = before.Since(first, fetchesMetric) / since.Sub(start).Seconds()
 		sleepUntil(ctx, at)
+		for ftrace.Variant() != "" {
+			next := time.Unix((time.Now().Unix()/ftrace.Period+1)*ftrace.Period, 2e8)
+			if next.After(start.Add(c.Duration-time.Second)) || !sleepUntil(ctx, next) {
+				return nil
+			}
+			ftrace.P("VARIANT %s", ftrace.Variant())
+			c.local.Freeze(victim)
+			time.Sleep(400 * time.Millisecond)
+			c.local.Thaw(victim)
+		}
 		switch fault {
 		case "kill":
 			c.local.Kill(victim)

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +46,10 @@ const (
 // hourStages divides a run. Ten minutes have the freeze at 10 s, the kill at 240 s and the cut from 420 s to 450 s.
 func hourStages(length time.Duration) []report.Stage {
 	freeze, kill, cut := min(10*time.Second, length/10), length*4/10, length*7/10
+	if os.Getenv("SHORT") != "" {
+		s := func(name string, from int) report.Stage { return report.NewStage(name, from) }
+		return []report.Stage{s("calm", 0), s("freeze", 3), s("slow", 5), s("build", 10), s("kill", 13), s("return", 23), s("cut", inSeconds(length)-5), s("heal", inSeconds(length)-1)}
+	}
 	stage := func(name string, from time.Duration) report.Stage { return report.NewStage(name, inSeconds(from)) }
 	return []report.Stage{
 		stageCalm:   stage("calm", 0),
@@ -133,6 +139,8 @@ func (h *localHour) run(ctx context.Context, holders int) (*report.Result, error
 
 func (h *localHour) buildFrom(ctx context.Context, began time.Time) (err error) {
 	sleepUntil(ctx, began)
+	ftrace.P("STAGE build")
+	defer ftrace.P("STAGE built")
 	h.found.rowsPerSecond, err = h.build(ctx, h.Layout.StatusIndex(), forever)
 	h.found.buildTime = time.Since(began)
 	h.built.Store(err == nil)
@@ -202,5 +210,6 @@ func (h *localHour) cutAndHeal(ctx context.Context, start time.Time) (err error)
 }
 
 func (h *localHour) tell(start time.Time, node int, what string) {
+	ftrace.P("STAGE %s %s", h.local.Nodes()[node].Name, what)
 	h.logf("at %.2f s %s %s", time.Since(start).Seconds(), h.local.Nodes()[node].Name, what)
 }

@@ -11,6 +11,7 @@
 package local
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -214,7 +215,7 @@ func (c *Cluster) Addresses() []string {
 func (c *Cluster) Running(i int) bool { return c.process(i).running() }
 
 // Kill ends a node as a crash would, and waits until it is gone.
-func (c *Cluster) Kill(i int) { c.process(i).end(syscall.SIGKILL) }
+func (c *Cluster) Kill(i int) { ftrace.P("KILL %d", i+1); defer ftrace.P("gone"); c.process(i).end(syscall.SIGKILL) }
 
 // PowerOff is Kill, after which the machine's memory has nothing to say of the node's disk.
 func (c *Cluster) PowerOff(i int) {
@@ -236,7 +237,7 @@ func (c *Cluster) PowerOffs() int {
 func (c *Cluster) Terminate(i int) { c.process(i).end(syscall.SIGTERM) }
 
 // Freeze suspends a node.
-func (c *Cluster) Freeze(i int) { c.process(i).signal(syscall.SIGSTOP) }
+func (c *Cluster) Freeze(i int) { ftrace.P("FREEZE %d", i+1); c.process(i).signal(syscall.SIGSTOP) }
 
 // Thaw lets a frozen node go on.
 func (c *Cluster) Thaw(i int) { c.process(i).signal(syscall.SIGCONT) }

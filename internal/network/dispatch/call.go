@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -106,6 +108,9 @@ type call struct {
 	err        *api.Error
 	done       bool
 	localTries uint64
+	steps [12][3]int32
+	nsteps int
+	t0 time.Time
 	// inquiry is nil unless the first try has one. It never changes once that is sent.
 	inquiry *inquiry
 	sent    bool
@@ -139,6 +144,7 @@ func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error)
 func (k *call) prepare(ctx context.Context, locate locator, now, deadline time.Time) {
 	timeout := min(deadline.Sub(now), MaxDuration)
 	k.request.Account = uint64(quota.FromContext(ctx))
+	k.t0 = now
 	k.locator, k.deadline = locate, now.Add(timeout)
 	k.turn.Crossing = min(k.turn.Crossing, max(timeout/2, timeout-failoverTime))
 	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
@@ -318,11 +324,18 @@ func (k *call) take(e event) (done bool) {
 	switch {
 	case at < 0:
 	case e.unproven:
+		k.step('U', e.node)
 		k.stripe.router.Repeat(&k.routed, tries[at], now)
 	case e.lost != nil:
+		k.step('L', e.node)
 		k.stripe.router.Lost(&k.routed, tries[at], e.lost, e.received, now)
 	default:
 		k.reply, k.lent = e.reply, e.lent
+		if e.reply.Error != nil {
+			k.step('E', e.node)
+		} else {
+			k.step('A', e.node)
+		}
 		answer := router.Answer{Node: tries[at].Node, Via: tries[at].Via, Err: e.reply.Error, Follower: k.target.anyReplica, Leader: e.reply.Leader}
 		k.stripe.router.Answered(&k.routed, answer, now)
 	}
@@ -387,6 +400,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	}
 	k.request.SetRetry(t.Retry)
 	first := !k.sent
+	k.step('S', t.Node)
 	if k.sent, k.request.Attester = true, 0; k.owner.isLocal(t.Hop()) {
 		return k.submit(t.Hop()), nil
 	}
@@ -416,7 +430,24 @@ func (k *call) Withdraw(t router.Try) {
 	link.withdraw(t.ID, k.cancelled.Load())
 }
 
+func (k *call) step(what rune, node api.NodeID) {
+	if ftrace.On && k.request.Query != nil {
+		k.steps[min(k.nsteps, 11)] = [3]int32{what, int32(node), int32(time.Since(k.t0).Microseconds())}
+		k.nsteps++
+	}
+}
+
 func (k *call) Done(err *api.Error) {
+	if took := time.Since(k.t0); ftrace.On && k.request.Query != nil && took > 4*time.Millisecond {
+		var b []byte
+		for _, s := range k.steps[:min(k.nsteps, 12)] {
+			b = fmt.Appendf(b, " %c%d@%d", s[0], s[1], s[2])
+		}
+		if q := k.inquiry; q != nil {
+			b = fmt.Appendf(b, " att=%d,%d,%d", q.followers[0].Node, q.asked, q.took.Microseconds())
+		}
+		ftrace.P("call %d login=%v %d%s", k.routed.Shard, k.target.login, took.Microseconds(), b)
+	}
 	k.done, k.err = err != router.ErrShardOut, err
 	if !k.done {
 		k.relayIsOut.Store(true)

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"cmp"
 	"context"
 	"errors"
@@ -419,6 +420,9 @@ func (l *link) fail(node *api.Node, cause error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.open.Load() != nil && l.main == nil {
+		ftrace.P("linkfail %d", l.node)
+	}
 	l.suspect.Store(true)
 	established := l.open.Swap(nil) != nil // Until then, no request is sent.
 	for id, k := range l.waiting {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -93,6 +94,7 @@ func (s *stripe) close() {
 
 // suspected tells every router that a node has fallen silent.
 func (d *Dispatcher) suspected(node api.NodeID) {
+	ftrace.P("suspect %d", node)
 	for i := range d.stripes {
 		s := &d.stripes[i]
 		now := s.lock(nil)

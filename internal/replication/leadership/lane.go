@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"slices"
 	"time"
 
@@ -109,6 +110,8 @@ func (l *Lane) Choose(s Shard, now time.Duration) (*api.Member, cause.LeaderChan
 			l.give(s.Load, v)
 			l.prolong(now)
 			return v.Member, cause.HandOverSick
+		case ftrace.Variant() != "" && v.Preferred && v.ReadyFor > 500*time.Millisecond+time.Duration(s.ID%16)*50*time.Millisecond:
+			return v.Member, cause.HandOverPreferred
 		case s.Pinned || v.ReadyFor < settleTime:
 		case mayMove && l.relievedBy(s.Load, v):
 			l.pause(s.Load, reliefTime, l.signs.pace(), now)

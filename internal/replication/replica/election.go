@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"slices"
 	"time"
 
@@ -57,6 +58,7 @@ type election struct {
 	sender     api.ReplicaID
 	senderNode api.NodeID
 
+	unled bool
 	campaignAt time.Duration
 	backoff    time.Duration
 	// lackedVoters says that too few voters were up at its last campaign, so that the backoff shows nothing.
@@ -324,6 +326,9 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 		r.heardAt, r.heldVote = r.set.Lane.Now(), nil
 		r.succession.until, r.voteTime = 0, 0
 		r.vacancy = cause.ElectedLeaderLeft
+		if r.term == nil {
+			r.led()
+		}
 		r.releaseParked()
 	case r.leader != 0:
 		// A newer term has begun, and its candidate is at work.
@@ -347,8 +352,19 @@ func (r *replica) peerDown(node api.NodeID) {
 		r.term.peerDown(node)
 	} else if r.leader != 0 && r.nodeOf(r.leader) == node {
 		r.vacancy = cause.ElectedLeaderDown
+		if !r.unled && r.meta.Kind == api.Shard_BASE {
+			r.unled = true
+			r.set.Counters.Unled.Add(1)
+		}
 		r.leaderLost(stagger)
 		r.set.noteOrphan(r)
+	}
+}
+
+func (r *replica) led() {
+	if r.unled {
+		r.unled = false
+		r.set.Counters.Unled.Add(-1)
 	}
 }
 
@@ -426,6 +442,7 @@ func (r *replica) campaign() {
 	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(wait)
 	r.backoff, r.campaignedAt = min(r.backoff*3/2, longest), r.set.Lane.Now()
 	r.lackedVoters = !r.hasMajorityUp()
+	ftrace.P("campaign %d %v", r.shard, r.meta.Kind)
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
 }

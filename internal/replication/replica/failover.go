@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ type failover struct {
 // noteOrphan is told of a replica whose leader's node has just gone down.
 func (s *Set) noteOrphan(r *replica) {
 	f := &s.failover
-	if !r.hasMajorityUp() {
+	if !r.hasMajorityUp() || !ftrace.Is("l") {
 		return
 	}
 	if f.orphans = append(f.orphans, r); len(f.orphans) == 1 {

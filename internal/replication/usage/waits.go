@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"cmp"
 	"maps"
 	"slices"
@@ -103,6 +104,13 @@ func (a answer) count(req *shard.Request) {
 	took, bucket := req.Timeline.Total(), 0
 	for bucket < len(Bounds) && took > Bounds[bucket] {
 		bucket++
+	}
+	if ftrace.On && took > 4*time.Millisecond && req.GetQuery() != nil {
+		var st [shard.Stages]int64
+		for s := range shard.Stages {
+			st[s] = req.Timeline.Spent(s).Microseconds()
+		}
+		ftrace.P("srv %d %d %v", req.Timeline.Shard, took.Microseconds(), st)
 	}
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -65,6 +66,7 @@ func (w *warmUp) release() {
 		return
 	}
 	held := w.held
+	ftrace.P("warm held=%d after=%d unheard=%d", len(held), (now - w.electedAt).Microseconds(), w.ingest.FirstUnheard())
 	w.held = nil
 	for _, page := range held {
 		if lasts && now < page.due {

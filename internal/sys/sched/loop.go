@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"context"
 	"math"
 	"slices"
@@ -141,6 +142,9 @@ func (p *Loop) drive(ctx context.Context) {
 		held := p.Sockets.Flush()
 
 		now := p.clock.Now()
+		if now-start > 4*time.Millisecond {
+			ftrace.P("turn %d", (now - start).Microseconds())
+		}
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
 		p.load.Store(math.Float64bits(pace.load))

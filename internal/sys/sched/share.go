@@ -35,6 +35,7 @@ type Share struct {
 	// Blocked, unless nil, reports whether the jobs for a link must wait for room on it.
 	Blocked func(link uint32) bool
 
+	Held func() bool
 	lane         *Lane
 	class        cause.Class
 	post         func(func())
@@ -110,7 +111,7 @@ func (s *Share) hasTime() bool {
 }
 
 func (s *Share) blocked(link uint32) bool {
-	return s.held || link != 0 && s.Blocked != nil && s.Blocked(link)
+	return s.Held != nil && s.Held() || s.held || link != 0 && s.Blocked != nil && s.Blocked(link)
 }
 
 // HoldWrites says whether writes that have yet to begin must wait, and the jobs of the classes that write. It is for moments

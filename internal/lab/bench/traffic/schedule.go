@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"context"
 	"errors"
 	"math"
@@ -306,5 +307,8 @@ func (d *dispatcher) employ(w *worker, j job) {
 }
 
 func (d *dispatcher) record(kind report.Kind, from, to oracle.Time, failed bool) {
+	if ftrace.On && (kind == report.Late || kind == report.Floor) && to-from > 5000 {
+		ftrace.P("%v %d", kind, to-from)
+	}
 	d.recorder.Record(kind, from.Sub(d.start), to.Sub(d.start), failed)
 }

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -82,6 +83,12 @@ func (w *worker) merchant() int64 { return w.drawMerchant(w.rng) }
 // finish records an operation.
 func (d *dispatcher) finish(kind report.Kind, due, now oracle.Time, err error) {
 	d.record(kind, due, now, err != nil)
+	if ftrace.On && now-due > 80000 && (kind == report.Create || kind == report.Close) {
+		ftrace.P("write %d", now-due)
+	}
+	if ftrace.On && now-due > 5000 && (kind == report.Login || kind == report.List || kind == report.TokenList) {
+		ftrace.P("op %v %d", kind, now-due)
+	}
 	if err == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/ftrace"
 	"cmp"
 	"time"
 
@@ -51,6 +52,7 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 	invariant.Check(!fetched.lease || in.usesLeases(), "only an index whose rows are marked is granted a lease")
 	if !s.proven.current.Happened() {
 		in.firstAnswerAt = in.term.Now()
+		ftrace.P("first %d src=%d took=%d", in.state.ID, s.shard, (in.term.Now() - fetched.sent.Monotonic).Microseconds())
 	}
 	if fetched.sent.Monotonic > s.proven.current.Monotonic {
 		s.proven.current = fetched.sent

@@ -41,6 +41,14 @@ Three forced collections in one run of each, on the shared machine. The first ru
 | 7c3d58db | 114, 24, 47 | 470, 55, 79 | 100, 5.4, 24 |
 | 129ac262 | 49, 23, 29 | 135, 14, 22 | 11, 0.6, 2.3 |
 
+**The quiet machine did not bear that out.** With one forced collection in each run of 20 s, in turn and all valid, the stall was smaller twice and larger once. So assists were not all of it, and a collection still stalls the generator.
+It now comes every 100 s or so, and not every 60.
+
+| | Sent late, p99.9 ms | Login, p99.9 |
+|---|--:|--:|
+| 7c3d58db | 5.8, 8.6, 10.8 | 7.9, 10.6, 15.2 |
+| 129ac262 | 5.2, 3.3, 29.2 | 11, 6.4, 30.5 |
+
 Runs of 30 s on the quiet machine, in turn. None had a stall, and **they show no gain outside the old version's range.**
 
 | | Login, p99.9 | Its p99 | Generator, µs |

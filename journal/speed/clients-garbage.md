@@ -8,7 +8,7 @@
 
 **It is the generator's collection.** In a run of 78 s with `GODEBUG=gctrace=1` (7c3d58db, shared, void) there was one. It marked for 143 ms, and in that second the generator sent 58 ms late at its p99. No other second had over 11.
 
-**Why it took so long.** The same heap is marked in 3 ms at rest. But while the collector marks, a goroutine that allocates anything must first mark 64 KB, unless the background workers have that much credit to spare.
+**One reason that it took so long.** The same heap is marked in 3 ms at rest. But while the collector marks, a goroutine that allocates anything must first mark 64 KB, unless the background workers have that much credit to spare.
 Each call under way is a goroutine, and each made 13 objects. So every operation did its share, the loops fell behind, and each further call that they then had under way was one more goroutine with a share to do.
 The worst of three forced collections had 470 ms of such assists. An application with many goroutines is under the same rule.
 
@@ -81,5 +81,16 @@ Of the generator's 55 µs on the shared machine, 23 are system calls, and 15 of 
 A loop that has time to spare naps and polls more often, so less work shows only in part.
 
 Go preempts a loop every 10 to 20 ms, and since it is bound to its thread, another thread must hand it its processor back. In a trace that took 0.9% of the loops' time: 70 µs as a rule, and up to 1.6 ms. While the collector marks it took a fifth, and up to 9 ms.
+
+**The best lead for the stall** is that the markers share the loops' CPUs as equals. We switched remedies each second, with one collection in each. Both runs are void (9% and 13% withheld), so none is kept.
+
+| Sent late: the median of the seconds' p99, ms | First run | Second |
+|---|--:|--:|
+| As it is | 34 | 127 |
+| **Loops at nice −10,** as a node's are | 10 | 37 |
+| Four processors fewer; and with that | 38; 39 | |
+| Eight more; and with that | | 48; 27 |
+
+It would be one call of `raisePriority` in `affinity.Pin`.
 
 **A wrong guess.** That attestations were the cause. They only moved the collection into shorter runs.

@@ -13,3 +13,6 @@ After that run we asked:
 
 3. **Do fewer calls fail if a robbed node leads on,** and do longer intervals between commits leave the machines more room? A third of the cluster has the same load on each machine, if its top merchant has a larger share.
    So 24 servers and 11 generators run the versions in turn, three times each. The limit is 80 core-hours.
+
+4. **Does the peak now hold for ten minutes, with a machine killed?** That takes the first cluster again, for at most 180 core-hours.
+5. **If it does not: does it hold with twice the cores,** which is about what [we advise renting](../../docs/capacity.md)? The limit is 290 core-hours.

@@ -355,8 +355,7 @@ func TestOneNodeThatStallsMakesNoNoiseAndNorDoesOnePauseOfAll(t *testing.T) {
 }
 
 // These levels are those of rented machines, of which one in six lost over 30% for minutes, with lulls.
-// Nine tenths of all refusals there were at the peers of one that had handed everything over.
-func TestAmongNoiseARobbedNodeSoonKnowsItAndLeadsOn(t *testing.T) {
+func TestAmongNoiseARobbedNodeIsSoonSickAndStaysSoThroughALull(t *testing.T) {
 	w := newWard(3)
 	for _, p := range w.nodes {
 		p.stolen = 100_000
@@ -364,17 +363,16 @@ func TestAmongNoiseARobbedNodeSoonKnowsItAndLeadsOn(t *testing.T) {
 	w.expect(t, 10*time.Second)
 	robbed, second := w.nodes[0], w.nodes[1]
 	robbed.stolen = 500_000
-	if w.expect(t, 2500*time.Millisecond); !robbed.Robbed() {
-		t.Error("it does not know that it is robbed")
-	}
-	second.stolen = 500_000
-	if w.expect(t, time.Minute); !robbed.Robbed() || !second.Robbed() || w.nodes[2].Robbed() {
-		t.Error("two nodes should know that they are robbed")
-	}
+	w.expect(t, 2500*time.Millisecond, robbed.id)
+	robbed.stolen = 100_000
+	w.run(noisyRest / 2)
+	w.expect(t, Interval, robbed.id)
 
-	second.stolen, robbed.sync = 100_000, 50*time.Millisecond
-	if w.run(6 * time.Second); !robbed.Sick() || second.Robbed() {
-		t.Errorf("the one with a slow disk is sick: %t; the one in a lull is robbed: %t", robbed.Sick(), second.Robbed())
+	robbed.stolen = 500_000
+	w.run(3 * time.Second)
+	second.stolen = 500_000
+	if w.expect(t, 5*time.Second, robbed.id); !second.Robbed() || w.nodes[2].Robbed() {
+		t.Error("only the second, which may not be sick too, should know that it is robbed")
 	}
 }
 

@@ -28,7 +28,6 @@ type node struct {
 	// delay is its least.
 	delay   time.Duration
 	working float64
-	robbed  bool
 	// As in package liveness, it is sick from most of a second after it turns slow until four after that has ended.
 	wellAt, sickUntil time.Duration
 	room              Room
@@ -63,7 +62,7 @@ func evenly(shards int, load Load) (loads []Load) {
 
 func (c *copyset) signs(i int) Signs {
 	n := c.nodes[i]
-	s := Signs{Delay: n.delay, Working: n.working, Noisy: c.noisy, Robbed: n.robbed, Replicas: len(c.shards)}
+	s := Signs{Delay: n.delay, Working: n.working, Noisy: c.noisy, Replicas: len(c.shards)}
 	for _, sh := range c.shards {
 		if sh.leader == i {
 			s.Load, s.Busiest = s.Load+sh.load, max(s.Busiest, sh.load)
@@ -380,34 +379,6 @@ func TestASickNodePassesOverAVoterThatIsNotReadyUnlessNoOtherIs(t *testing.T) {
 	for _, voters := range [][]Voter{{unready, ready}, {unready}} {
 		if to, _ := new(Lane).Choose(Shard{Load: 500, Sick: true, Voters: voters}, time.Hour); to != voters[len(voters)-1].Member {
 			t.Errorf("of %d voters it chose %v", len(voters), to)
-		}
-	}
-}
-
-// In a large cluster a lane leads one or two shards, so the rule that keeps the busiest would keep nearly all.
-func TestARobbedLaneGivesEvenItsBusiestShardOnceItHasADelayAndAPeerHasNone(t *testing.T) {
-	for name, test := range map[string]struct {
-		robbed     bool
-		own, peers time.Duration
-		gives      bool
-	}{
-		"robbed and late":        {true, 8 * time.Millisecond, 0, true},
-		"robbed, but keeping up": {true, 3 * time.Millisecond, 0, false},
-		"its peers are late too": {true, 8 * time.Millisecond, 6 * time.Millisecond, false},
-		"late, but not robbed":   {false, 20 * time.Millisecond, 0, false},
-	} {
-		c := newCopyset(evenly(3, 4000)...)
-		c.noisy = true
-		for _, n := range c.nodes {
-			n.delay = test.peers
-		}
-		c.run(time.Minute)
-		c.nodes[0].robbed, c.nodes[0].delay = test.robbed, test.own
-		if c.run(2 * time.Second); (c.load(0) == 0) != test.gives {
-			t.Errorf("%s: it leads a load of %d", name, c.load(0))
-		}
-		if moves := c.run(time.Minute); moves > 0 {
-			t.Errorf("%s: %d more hand-overs follow", name, moves)
 		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 func (in *Ingester) Totals(value []byte) schema.Tally {
 	in.traffic.rows++
 	t, x := in.state.Totals(value), in.state.Schema
-	for _, change := range in.unapplied(value, keys.PrefixEnd(value), bytes.Compare) {
+	for changes := in.unapplied(value, keys.PrefixEnd(value), bytes.Compare); !changes.empty(); {
+		change := changes.take()
 		if old, stored := in.state.Get(change.Key); stored {
 			x.Tally(&t, old.Fields, -1)
 		}

@@ -126,33 +126,33 @@ func (in *Ingester) scanVisible(lo, hi []byte, descending bool, visit func(state
 	unapplied := in.unapplied(lo, hi, compare)
 	going := true
 	visitUnapplied := func() {
-		change := unapplied[0]
-		unapplied = unapplied[1:]
+		change := unapplied.take()
 		going = change.Op == wire.Mutation_DELETE || visit(state.EntryOf(change))
 	}
 	in.state.Scan(lo, hi, descending, func(stored state.Entry) bool {
 		replaced := false
-		for going && len(unapplied) > 0 && compare(unapplied[0].Key, stored.Key) <= 0 {
-			replaced = bytes.Equal(unapplied[0].Key, stored.Key)
+		for going && !unapplied.empty() && compare(unapplied.nextKey(), stored.Key) <= 0 {
+			replaced = bytes.Equal(unapplied.nextKey(), stored.Key)
 			visitUnapplied()
 		}
 		going = going && (replaced || visit(stored))
 		return going
 	})
-	for going && len(unapplied) > 0 {
+	for going && !unapplied.empty() {
 		visitUnapplied()
 	}
 }
 
-// unapplied returns the last visible mutation of each key in [lo, hi) that the queue holds, in order of key.
-func (in *Ingester) unapplied(lo, hi []byte, compare func(a, b []byte) int) (changes []*wire.Mutation) {
-	for _, b := range slices.Backward(in.queue.batches[:in.queue.admitted]) {
-		for _, change := range slices.Backward(b.feed.Mutations) {
+// unapplied returns the visible mutations in [lo, hi) that the queue holds.
+func (in *Ingester) unapplied(lo, hi []byte, compare func(a, b []byte) int) byKey {
+	changes := byKey{compare: compare}
+	for _, b := range in.queue.batches[:in.queue.admitted] {
+		for _, change := range b.feed.Mutations {
 			if change.ChangesEntry() && state.Within(change.Key, lo, hi) {
-				changes = append(changes, change)
+				changes.add(change)
 			}
 		}
 	}
-	slices.SortStableFunc(changes, func(a, b *wire.Mutation) int { return compare(a.Key, b.Key) })
-	return slices.CompactFunc(changes, func(a, b *wire.Mutation) bool { return bytes.Equal(a.Key, b.Key) })
+	changes.arrange()
+	return changes
 }

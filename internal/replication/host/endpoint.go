@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -167,6 +168,9 @@ func patienceOf(e *wire.Envelope) time.Duration {
 	if !isUrgent(e) && e.GetRequest().Priority() == wire.Routine {
 		return routinePatience
 	}
+	if !isUrgent(e) {
+		return kPat.Micros()
+	}
 	return 0
 }
 
@@ -294,3 +298,5 @@ func (p *endpoint) newCall(from api.NodeID, e *wire.Envelope) (req *shard.Reques
 	}
 	return req
 }
+
+var kPat = trial.New("pat", 0)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 // A node leads so many shards that each seldom has two writes to batch. But every entry on its own costs two
@@ -57,13 +58,13 @@ type groupCommit struct {
 	hurries int
 }
 
-func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, DefaultCommitInterval) }
+func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, kGrp.Micros()) }
 
 func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
 	s.busy = time.Duration(commands-s.counted)*s.commitInterval() >= busyCommands*(now-s.countedAt)
 	s.counted, s.countedAt = commands, now
-	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad && s.slow <= 0
+	s.selfClocked = s.CommitInterval == 0 && s.Lane.Load() < spareLoad && kSelf.On() && s.slow <= 0
 	s.slow = s.slow * 3 / 4
 	s.hurries = s.hurries * (hurryTicks - 1) / hurryTicks
 }
@@ -138,8 +139,10 @@ func (t *term) entryApplied() {
 
 func (t *term) Hurry() {
 	s := t.r.set
-	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < maxHurries*hurryTicks*shard.TickInterval {
+	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < time.Duration(kHurry.Load())*hurryTicks*shard.TickInterval {
 		t.inGroup, t.hurried = false, true
 		t.r.touch()
 	}
 }
+
+var kGrp, kHurry, kThrift, kSelf = trial.New("grp", 2000), trial.New("hurry", 3), trial.New("thrift", 1), trial.New("self", 1)

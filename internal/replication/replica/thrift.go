@@ -132,7 +132,7 @@ func (t *term) tickThrift() {
 	th, r := &t.thrift, t.r
 	t.sendHeld()
 	th.busy, th.proposed = th.proposed >= minEntriesToHold, 0
-	if th.fit = len(r.voters()) == 3; !th.fit {
+	if th.fit = len(r.voters()) == 3 && kThrift.On(); !th.fit {
 		return
 	}
 	followers := make([]*api.Member, 0, 3)

@@ -57,6 +57,7 @@ type Loop struct {
 	// confined anew.
 	MustMove func(load float64) bool
 
+	gap   gap
 	clock Clock
 	lanes []*Lane
 	sleeper
@@ -94,7 +95,11 @@ func (p *Loop) nextTimer(now time.Duration) time.Duration {
 	next := now + time.Hour
 	for _, l := range p.lanes {
 		if !l.inTurn.Load() {
-			next = min(next, time.Duration(l.wakeAt.Load()))
+			at := time.Duration(l.wakeAt.Load())
+			if l.needsFlush || l.Backlog() > 0 {
+				at = now
+			}
+			next = min(next, max(at, l.plainAt))
 		}
 	}
 	return next
@@ -132,7 +137,7 @@ func (p *Loop) drive(ctx context.Context) {
 	var pace pace
 	for ctx.Err() == nil {
 		start := p.clock.Now()
-		p.Sockets.Poll()
+		p.poll()
 		worked, relieved := p.turnLanes(start)
 		if relieved {
 			return
@@ -148,9 +153,11 @@ func (p *Loop) drive(ctx context.Context) {
 		if busy {
 			if left := start + cycle - now; left > 0 {
 				Nap(left)
+				p.gap.asked, p.gap.napped = left, p.clock.Now()-now
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
 			p.sleep(&d, now, timeout)
+			p.gap.at = 0
 		}
 	}
 }
@@ -195,7 +202,7 @@ func (p *Loop) interrupt(l *Lane, now time.Duration) {
 		l.runUrgent()
 		return
 	}
-	p.Sockets.Poll()
+	p.poll()
 	for _, other := range p.lanes {
 		if other.Vital && other.due(now) && other.tryTurn() {
 			p.rouse() // If the loop has been taken over, its new driver has yet to learn of that lane's timers.
@@ -206,7 +213,10 @@ func (p *Loop) interrupt(l *Lane, now time.Duration) {
 }
 
 func (l *Lane) due(now time.Duration) bool {
-	return l.Backlog() > 0 || time.Duration(l.nextTimer.Load()) <= now
+	if now < l.plainAt && !l.Vital {
+		return l.urgent.length.Load() > 0
+	}
+	return l.needsFlush || l.Backlog() > 0 || time.Duration(l.nextTimer.Load()) <= now
 }
 
 // tryTurn takes a turn, unless the lane is in one already.

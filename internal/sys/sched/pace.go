@@ -1,6 +1,10 @@
 package sched
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
+)
 
 // Each cycle has a fixed cost: a wake-up, a poll, and a packet for each peer that it has anything for. So a loop whose
 // cycles come thick and fast naps between them. While it has time to spare the naps are short, since every lookup
@@ -35,6 +39,7 @@ type pace struct {
 // cycle returns the least time from the start of one cycle to that of the next, while the loop is busy.
 func (p *pace) cycle() time.Duration {
 	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
+	shortCycle := kCyc.Micros()
 	return shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
 		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
 }
@@ -52,3 +57,5 @@ func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	}
 	return end < p.busyUntil && p.empty < emptyCycles
 }
+
+var kCyc, kAgain, kPlain = trial.New("cyc", 100), trial.New("again", 1), trial.New("plain", 0)

@@ -59,8 +59,10 @@ type Lane struct {
 	wakeAt atomic.Int64
 	slack  time.Duration
 
-	timers timers
-	timerN uint64
+	plainAt    time.Duration
+	needsFlush bool
+	timers     timers
+	timerN     uint64
 	clients
 	jobs      []*jobQueue
 	allowance allowance
@@ -142,12 +144,21 @@ func (l *Lane) Turn() bool {
 		l.loop.Sockets.Flush() // The answers to lookups need not wait for the rest of the turn.
 	}
 	began := l.Now()
+	if l.loop.Sockets != nil && !l.Vital && began < l.plainAt {
+		if worked {
+			l.needsFlush = true
+		}
+		l.publishTimers()
+		return worked
+	}
+	l.plainAt = began + kPlain.Micros()
+	worked, l.needsFlush = worked || l.needsFlush, false
 	l.turnAt, l.overdueAt = began, began+overdueEvery
 	l.yieldAt = began + time.Duration(l.loop.slice.Load())
 	worked = l.runPosted(began) || worked
 	now := began
-	if l.loop.Sockets != nil && !l.Vital && l.Now()-began > lookAgainAfter {
-		l.loop.Sockets.Poll()
+	if l.loop.Sockets != nil && !l.Vital && kAgain.On() && l.Now()-began > lookAgainAfter {
+		l.loop.poll()
 		worked = l.runUrgent() || worked
 		now = l.Now()
 		worked = l.runPosted(now) || worked

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+	_ "unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -92,11 +93,14 @@ func confine(part, parts, lead int) (release func()) {
 	lower := raisePriority(unix.Gettid(), lead)
 	stop := keepUnlessCrowded(own, whole, func() bool { return rivals.present(whole) })
 	setSlice(shortSlice)
+	thread := unix.Gettid()
 	return func() {
 		stop()
 		lower()
-		setSlice(0)
-		_ = unix.SchedSetaffinity(0, whole)
+		if attr, err := unix.SchedGetAttr(thread, 0); err == nil {
+			_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Nice: attr.Nice}, 0)
+		}
+		_ = unix.SchedSetaffinity(thread, whole)
 		runtime.UnlockOSThread()
 	}
 }
@@ -135,3 +139,14 @@ func setOf(cpus []int) *unix.CPUSet {
 	}
 	return &set
 }
+
+func Renew() (stayed bool) {
+	thread := unix.Gettid()
+	runtime.UnlockOSThread()
+	goyield()
+	runtime.LockOSThread()
+	return unix.Gettid() == thread
+}
+
+//go:linkname goyield runtime.goyield
+func goyield()

@@ -48,3 +48,5 @@ func (p *Loop) poll() {
 	}
 	p.Sockets.Poll()
 }
+
+var kRenew, hMoved = trial.New("renew", 0), trial.NewHist("moved")

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 // A loop is one thread with its own sockets. It runs one lane of replicas, and the first loop also runs the node's
@@ -167,6 +169,13 @@ func (p *Loop) takePlace(d *driver, load float64, now time.Duration) {
 	if d.release != nil && p.MustMove != nil && now-d.reportedAt >= loadWindow/5 {
 		if d.reportedAt = now; p.MustMove(load) {
 			d.roam()
+		}
+	}
+	if d.release != nil && kRenew.On() && now-d.renewedAt >= 4*time.Millisecond {
+		d.renewedAt = now
+		if !affinity.Renew() {
+			d.roam()
+			hMoved.Add(p.clock.Now()-now, 1000)
 		}
 	}
 	if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || load > lightLoad) {

@@ -33,7 +33,7 @@ type driver struct {
 	// release is nil unless the goroutine is confined.
 	release func()
 	// reportedAt is when MustMove was last asked.
-	reportedAt time.Duration
+	reportedAt, renewedAt time.Duration
 }
 
 func (d *driver) sleepsAreShort() bool { return d.usualSleep < shortSleep/2 }

@@ -74,11 +74,11 @@ def stages(o, pids, title):
         m = lambda f: st.median(map(f, ts)); w = lambda k, p: m(lambda t: S[t]["waits"][k][p + "_ms"])
         say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(set().union(*(H[t] for t in ts))) if full else ()) if k != "gc"))
     gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc]
-    say(" gaps ms/s: " + " ".join(f"{k} {sum(sum(H[t][k].values()) for t in calm) / len(calm) / 1000:.0f}" for k in ("gAll", "gWork", "gVol", "gInvol", "gNap", "gSteal", "moved")))
-    if "renew=0/1" in title:
-        for j in (0, 1):
-            ts = [t for t in calm if hashlib.md5(f"renew{t}".encode()).digest()[0] % 2 == j]
-            say(f" renew={j} " + " ".join(f"{k} {st.median(sum(H[t][k].values()) for t in ts) / 1000:.0f}" for k in ("gWork", "gVol", "gInvol", "gNap", "gSteal", "moved")))
+    say(" gaps ms/s: " + " ".join(f"{k} {sum(sum(H[t][k].values()) for t in calm) / len(calm) / 1000:.0f}" for k in ("gAll", "gWork", "gVol", "gInvol", "gNap", "gSteal", "moved", "spun", "parked")))
+    for kn in ("renew", "spin"):
+        for j in (0, 1) if kn + "=0/" in title else ():
+            ts = [t for t in calm if hashlib.md5(f"{kn}{t}".encode()).digest()[0] % 2 == j]
+            say(f" {kn}={j} " + " ".join(f"{k} {st.median(sum(H[t][k].values()) for t in ts) / 1000:.0f}" for k in ("gWork", "gVol", "gInvol", "gNap", "gSteal", "moved", "spun", "parked")))
     line("calm", calm, 1); line("gc", gc, 1); line("bad", [t for t in calm if W(t) > 3 * st.median(map(W, calm))], 1)
     period = int(os.environ.get("PERIOD", 1)); knobs = [(k.split("=")[0], k.split("=")[1].split("/")) for k in title.split(" ")[-1].split(",") if "/" in k and "=" in k]
     arm = lambda name, vs, t: t // 4 % len(vs) if name == 'gcv' else hashlib.md5(f"{name}{t // period}".encode()).digest()[0] % len(vs)

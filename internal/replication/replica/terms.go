@@ -1,19 +1,20 @@
 package replica
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
+
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 // Terms publishes the terms of a node's replicas to any goroutine, so that a follower's part in a round waits for no lane.
 // A term is published before any vote or acknowledgement in it is sent, and a crash vector before any answer that has it.
 // A replica that takes no part in Raft publishes nothing.
 type Terms struct {
-	mu        sync.Mutex
+	mu        spin.Mutex
 	byReplica map[api.ReplicaID]*published
 	// leaders has the node that each shard's replica takes for its leader. It is only a hint.
 	leaders map[api.ShardID]api.NodeID

@@ -26,6 +26,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 const (
@@ -87,7 +89,7 @@ type Detector struct {
 }
 
 type peer struct {
-	mu            sync.Mutex
+	mu            spin.Mutex
 	taken, stored uint64
 	challenges
 	// heard is the highest stamp of the run that spoke last. That run may be the one that was rolled back, so

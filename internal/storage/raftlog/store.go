@@ -16,6 +16,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 const (
@@ -103,7 +105,7 @@ type Store struct {
 	}
 
 	mu struct {
-		sync.Mutex
+		spin.Mutex
 		next     frame    // collects what is submitted
 		tail     position // the end of what is submitted
 		reached  extent   // of what is durable

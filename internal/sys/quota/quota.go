@@ -15,9 +15,10 @@ import (
 	"context"
 	"math"
 	"net/netip"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 const (
@@ -101,7 +102,7 @@ func LeftBy(taken int) int { return taken / threshold }
 type Pool struct {
 	capacity, spare int
 
-	mu   sync.Mutex
+	mu   spin.Mutex
 	used int
 	held map[Account]int // has no zeros
 	// wanting has those of them that were refused since the last tick.

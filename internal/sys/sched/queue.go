@@ -1,14 +1,15 @@
 package sched
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 // queue is events that any goroutine may add to.
 type queue struct {
-	mu     sync.Mutex
+	mu     spin.Mutex
 	events []func()
 	since  time.Duration // when the oldest was added
 	// length counts those that have been taken too, until they have run.

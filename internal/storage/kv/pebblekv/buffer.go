@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"weak"
+
+	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
 // Pebble's memtable is one skiplist for all spaces, and each key that is put there waits for memory some twenty times.
@@ -64,7 +66,7 @@ type buffers struct {
 	freezes            atomic.Int64
 	flushDue, mergeDue chan struct{}
 
-	mu    sync.Mutex
+	mu    spin.Mutex
 	freed sync.Cond
 	// A buffer lasts for as long as it has runs, and so is among the filled, or anyone reads or writes its space.
 	bySpace  map[uint64]weak.Pointer[buffer]

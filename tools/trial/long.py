@@ -73,7 +73,7 @@ def stages(o, pids, title):
         if not ts: return
         m = lambda f: st.median(map(f, ts)); w = lambda k, p: m(lambda t: S[t]["waits"][k][p + "_ms"])
         say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(set().union(*(H[t] for t in ts))) if full else ()) if k != "gc"))
-    gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc]
+    gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc or os.environ.get("ALL")]
     say(" gaps ms/s: " + " ".join(f"{k} {sum(sum(H[t][k].values()) for t in calm) / len(calm) / 1000:.0f}" for k in ("gAll", "gWork", "gVol", "gInvol", "gNap", "gSteal", "moved", "spun", "parked")))
     for kn in ("renew", "spin"):
         for j in (0, 1) if kn + "=0/" in title else ():
@@ -96,7 +96,7 @@ def stages(o, pids, title):
                 ws = [min(1, s / (abs(e) + 1e-9)) for e in r]; step = sum(w * x[i] * e for w, (x, _), e in zip(ws, X, r)) / (sum(w * x[i] ** 2 for w, (x, _) in zip(ws, X)) + 1e-9)
                 b[i] += step; r = [e - step * x[i] for (x, _), e in zip(X, r)]
         return b, s * 1.5 / math.sqrt(len(calm))
-    F = {k: fit(f) for k, f in dict(cpu=lambda t: S[t]["server_cpu_s"], gen=lambda t: S[t]["generator_cpu_s"], L50=lambda t: S[t]["waits"]["login"]["p50_ms"], L99=lambda t: S[t]["waits"]["list"]["p99_ms"], W50=lambda t: S[t]["waits"]["close"]["p50_ms"], W99=W).items()}
+    F = {k: fit(f) for k, f in dict(cpu=lambda t: S[t]["server_cpu_s"], gen=lambda t: S[t]["generator_cpu_s"], L50=lambda t: S[t]["waits"]["login"]["p50_ms"], L99=lambda t: S[t]["waits"]["list"]["p99_ms"], L999=lambda t: S[t]["waits"]["list"]["p999_ms"], W50=lambda t: S[t]["waits"]["close"]["p50_ms"], W99=W).items()}
     say(" err " + " ".join(f"{k}~{e * 100:.1f}" for k, (_, e) in F.items()))
     for i, (n, vs, j) in enumerate(cols): say(f" {n}={vs[j]} " + " ".join(f"{(math.exp(b[i]) - 1) * 100:+.1f}" for b, _ in F.values()))
 def read(name, deep):

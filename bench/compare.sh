@@ -3,7 +3,7 @@
 #
 #   bench/compare.sh [SYSTEM[=BINARY]...] [-- FLAGS]
 #
-# The systems are ledgerline, 00d62b12, baseline and postgres, and citus, mongodb and cassandra if they are named. A version of
+# The systems are ledgerline, e3f7414d (version 0.2.0) and postgres, and baseline, citus, mongodb and cassandra if they are named. A version of
 # Ledgerline is built from git unless its binary is given. Each rate runs for a minute, or for DURATION=10s. RATES=1000,2000
 # replaces the rates, which suit 32 cores, and FLAGS go to every sweep. The sweeps' own output goes to .data/compare/.
 # The peers need Debian 12 and root, and MongoDB micromamba. Citus must already be installed.
@@ -13,14 +13,14 @@ systems=()
 declare -A binaries
 while (($#)) && [[ $1 != -- ]]; do
   system=${1%%=*}
-  [[ $system =~ ^(ledgerline|00d62b12|baseline|postgres|mongodb|cassandra|citus)$ ]] ||
+  [[ $system =~ ^(ledgerline|e3f7414d|baseline|postgres|mongodb|cassandra|citus)$ ]] ||
     { echo "no system named $system: see the top of $0" >&2; exit 2; }
   [[ $1 != *=* ]] || binaries[$system]=$(realpath -e "${1#*=}")
   systems+=("$system")
   shift
 done
 flags=("${@:2}")
-((${#systems[@]})) || systems=(ledgerline 00d62b12 baseline postgres)
+((${#systems[@]})) || systems=(ledgerline e3f7414d postgres)
 cd "$(dirname "$0")/.."
 work=$PWD/.data/compare
 mkdir -p "$work"
@@ -30,7 +30,7 @@ build() {
   binaries[$1]=$work/$1
   case $1 in
   ledgerline) CGO_ENABLED=0 go build -o "$work/$1" ./cmd/ledgerline ;;
-  00d62b12 | baseline)
+  e3f7414d | baseline)
     [[ $1 != baseline ]] || commit=$(<bench/BASELINE)
     git archive --prefix=source/ "$commit" | tar -x -C "$work"
     CGO_ENABLED=0 go build -C "$work/source" -buildvcs=false -o "$work/$1" ./cmd/ledgerline
@@ -46,7 +46,7 @@ build() {
 measure() {
   local run rates cpus audit=false
   case $1 in
-  ledgerline | 00d62b12) run=(bench sweep) rates=30000,100000 audit=true ;;
+  ledgerline | e3f7414d) run=(bench sweep) rates=30000,100000 audit=true ;;
   baseline) run=(bench sweep) rates=30000 ;;
   postgres) run=(postgres) rates=30000,50000 cpus=6 ;;
   mongodb) run=(mongodb) rates=4000,6000,8000,12000,30000 cpus=4 ;;

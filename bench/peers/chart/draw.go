@@ -28,8 +28,8 @@ var colors = []color.Color{
 
 // titled has the systems in the order and by the names that the README and the chart show.
 var titled = []struct{ system, title string }{
-	{"ledgerline", "Ledgerline 0.2.0"},
-	{"00d62b12", "Ledgerline at 00d62b12"},
+	{"ledgerline", "Ledgerline 0.3.0"},
+	{"e3f7414d", "Ledgerline 0.2.0"},
 	{"baseline", "Ledgerline's first version"},
 	{"postgres", "PostgreSQL 15, not sharded"},
 	{"citus", "Citus 13, sharded by what is looked up"},

@@ -178,6 +178,30 @@ func TestACallerWhoMayNotScanCountsByWalkingTheIndex(t *testing.T) {
 	wantError(t, err, ErrInvalid)
 }
 
+// The first call has no time left to scan, and so hands out the cursor of a census before any shard has refused that.
+func TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan(t *testing.T) {
+	f, scans := newFake(t), 0
+	f.catalog.Format = version.Format7
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case req.Query == nil && scans == 0:
+			scans++
+			return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+		case req.Query == nil:
+			return &api.NativeReply{Error: api.Errorf(api.Error_FORBIDDEN, "no scans")}
+		case req.Query.Total:
+			return &api.NativeReply{Query: &api.QueryReply{Count: 300, StoppedEarly: true}}
+		case req.Query.Cursor == "":
+			return &api.NativeReply{Query: &api.QueryReply{Count: 1000, Cursor: "further"}}
+		}
+		return &api.NativeReply{Query: &api.QueryReply{Count: 7}}
+	}
+	count, err := f.dial(patient).Table("t").Index("x").Count(t.Context(), Query{Match: record.Doc{}.With("id", record.Int(1))})
+	if wantError(t, err, nil); count != 1007 {
+		t.Errorf("it counts %d", count)
+	}
+}
+
 // The census of the table does not end in its first call, and an old node could not go on with it.
 func TestALongCountDuringAnUpgradeSaysThatItIsInexact(t *testing.T) {
 	f := newFake(t)

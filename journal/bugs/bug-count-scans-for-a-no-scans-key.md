@@ -12,6 +12,9 @@ It was worse than we had listed: a caller can make up that cursor, so the count 
 **Our first fix refused ordinary counts.** It made such a count `forbidden`, as it was by the Go client. But a count also turns to the table when it is merely slow.
 A tester got 403 for 3,000 rows, with a filter and a short timeout, or beside a paused node. Now that caller's count adds up the pages of an exact walk, in the Go client too.
 
+**That left a hole in the Go client,** which a second tester found. A first reading that took half of the timeout left no time to scan, so the call gave out the cursor of a census before any shard had refused it. The next call now walks the index from there.
+If `after` or an inexact cursor had narrowed the range, it is still `forbidden`.
+
 **Cost.** Such a count is `cursor_expired` if a row crosses its cursor. Counts of a local index, which read one partition, are not affected.
 
-**Tests.** `TestNarrowGrantsAndTheRecordOfExports` and `TestACallerWhoMayNotScanCountsByWalkingTheIndex` each failed before their fix.
+**Tests.** `TestNarrowGrantsAndTheRecordOfExports`, `TestACallerWhoMayNotScanCountsByWalkingTheIndex` and `TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan` each failed before their fix.

@@ -36,18 +36,30 @@ func (m *Manifest) NoteAhead(cutUs, aheadUs int64, now time.Time) {
 // were ahead since some earlier step if it returns them to about where they were before that. Otherwise it may itself be the error.
 func (m *Manifest) NoteSteps(cutUs int64, steps []*api.ClockStep) {
 	for i, back := range steps {
-		undone, gained := back.FromMs-back.ToMs, int64(0)
-		for _, step := range slices.Backward(steps[:i]) {
-			gained += step.ToMs - step.FromMs
-			// A jump that came or went with a reboot of all machines is only known together with their time off.
-			if slack := max(undone/4, leastSlack.Milliseconds()); undone > 0 && gained > 0 && max(gained-undone, undone-gained) <= slack {
-				if span := (Span{AfterUs: step.FromMs * 1000, BeforeUs: min(back.FromMs*1000, cutUs)}); m.hasMomentsIn(span) {
-					m.addFast(span)
-				}
+		if fromMs, highestMs, found := undoneBy(back, steps[:i]); found {
+			if span := (Span{AfterUs: fromMs * 1000, BeforeUs: min(highestMs*1000, cutUs)}); m.hasMomentsIn(span) {
+				m.addFast(span)
+			}
+		}
+	}
+}
+
+// undoneBy finds the last steps that add up most nearly to what a step back undoes. It returns the time before the first of
+// them, and the highest that the clocks have shown since.
+func undoneBy(back *api.ClockStep, earlier []*api.ClockStep) (fromMs, highestMs int64, found bool) {
+	undone, gained, highest := back.FromMs-back.ToMs, int64(0), back.FromMs
+	// A jump that came or went with a reboot of all machines is only known together with their time off.
+	slack := max(undone/4, leastSlack.Milliseconds())
+	for _, step := range slices.Backward(earlier) {
+		gained, highest = gained+step.ToMs-step.FromMs, max(highest, step.FromMs)
+		if miss := max(gained-undone, undone-gained); undone > 0 && gained > 0 && miss <= slack {
+			fromMs, highestMs, found, slack = step.FromMs, highest, true, miss
+			if undone-gained <= leastSlack.Milliseconds() { // Nothing is left for an earlier step to explain.
 				break
 			}
 		}
 	}
+	return fromMs, highestMs, found
 }
 
 const leastSlack = 5 * time.Second

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -173,6 +174,12 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 		ended = err == nil && len(next) == 0
 		return rows, next, err
 	})
+	if isForbidden(err) && resumed && len(at.InTable) == 0 {
+		// The call that gave out this cursor had no time left to learn that its caller may not scan.
+		if query.Cursor = at.Walk; beginsAlike(x, query, p) {
+			return d.countPages(b, query)
+		}
+	}
 	if err == nil && ended && at.Walk != "" && !req.Inexact {
 		err = d.confirmWalk(b, req, at.Walk)
 	}
@@ -185,6 +192,12 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 		reply.Cursor = p.CensusCursor(schema.CensusPlace{InTable: cursor, Walk: at.Walk})
 	}
 	return reply, nil
+}
+
+// beginsAlike reports whether a query has the whole range of a census, which a cursor that is not kept may have narrowed.
+func beginsAlike(x *schema.Index, query *api.QueryRequest, census *schema.Plan) bool {
+	p, err := x.Plan(query)
+	return err == nil && bytes.Equal(p.Lo, census.Lo) && bytes.Equal(p.Hi, census.Hi)
 }
 
 // confirmWalk fails if a row has crossed the cursor after which a census has just counted. The table may have shown

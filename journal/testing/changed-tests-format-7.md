@@ -42,3 +42,12 @@ of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdic
 status counts the first, as `roll` does. Someone else checked that in the simulation. In 3 of 6 seeds the shards served about 0.1 s before the node's absence had ended, and a
 partner's reboot in between left the catalog waiting for the dead third. The failure's logs fit that, but cannot prove it. With 0.2.0 such a reboot stuck for over 2 s, but no shard served meanwhile.
 The new form keeps every assertion. **It is looser in one way:** it would not see that window grow. `TestTwoRebootsInQuickTurnBesideADeadNodeNeedNoOperator` bounds a reboot's at 0.25 s.
+
+## With the work on speed
+
+Someone who had not made these changes read them.
+
+- **`FuzzReply`** was rewritten for the client's own decoder, and checks more: provisos, attestations, cut and doubled messages. **It is looser in one way:** where the two protobuf libraries disagree on whether a message is sound, it takes either outcome.
+  At first it did not decode those at all. It now does, so that a panic would show. 140,000 inputs passed.
+- The expected failures for another index's cursor, two kinds in an offline table, a random token for other items, and emptied logs are now plain tests that ask for more.
+- The test of a late import expects fewer lines to be left out. Its expected failure now covers only deletes.

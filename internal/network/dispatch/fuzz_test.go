@@ -29,13 +29,15 @@ func FuzzReply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		want := &api.NativeReply{}
 		sound := want.UnmarshalVTUnsafe(message) == nil
-		if !sound && proto.Unmarshal(message, &api.NativeReply{}) == nil || sound && proto.Unmarshal(message, &api.NativeReply{}) != nil {
-			return // The libraries differ on such as a field's number that is out of range.
-		}
+		// The libraries differ on such as a field's number that is out of range. Either outcome will do then, but no panic.
+		disputed := sound != (proto.Unmarshal(message, &api.NativeReply{}) == nil)
 		hasProviso, hasAttestation := want.Proviso != nil, want.Attestation != nil
 		want.Proviso, want.Attestation = nil, nil
 		for _, lent := range []*loan{nil, {}} {
 			got, err := decodeReply(message, lent)
+			if disputed {
+				continue
+			}
 			if !sound && err == nil && got.proviso == nil && got.attestation == nil || sound && (err != nil || !got.reply.EqualVT(want)) {
 				t.Fatalf("got %v and %v, want %v", got.reply, err, want)
 			}

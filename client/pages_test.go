@@ -196,9 +196,21 @@ func TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan(t *testing.T
 		}
 		return &api.NativeReply{Query: &api.QueryReply{Count: 7}}
 	}
-	count, err := f.dial(patient).Table("t").Index("x").Count(t.Context(), Query{Match: record.Doc{}.With("id", record.Int(1))})
+	x, query := f.dial(patient).Table("t").Index("x"), Query{Match: record.Doc{}.With("id", record.Int(1))}
+	count, err := x.Count(t.Context(), query)
 	if wantError(t, err, nil); count != 1007 {
 		t.Errorf("it counts %d", count)
+	}
+
+	// The walk's later calls begin at a cursor. Here that is not an exact one, since the index has no sort fields.
+	table := f.catalog.Tables[0]
+	plan, err := schema.NewIndex(table, table.Indexes[1].Definition).Plan(&api.QueryRequest{Match: query.Match})
+	wantError(t, err, nil)
+	query.Cursor = plan.Cursor(append(plan.Value, 1))
+	f.with(func() { scans = 0 })
+	count, err = x.Count(t.Context(), query)
+	if wantError(t, err, nil); count != 7 {
+		t.Errorf("from a cursor it counts %d", count)
 	}
 }
 

@@ -18,7 +18,7 @@ That also covers a backup whose own machine jumped and stayed wrong.
 | Look for commit times that lie a microsecond apart | A busy shard has those too, and an idle one none. |
 
 **A tester broke the first pairing twice,** on real processes. Clocks that were set right in two steps had the span end at the second, below the highest time. A jump of 8 s and then 40 had it begin at the later step, which was near enough by itself.
-The span now ends at the highest time, and begins at the steps whose sum fits best.
+The span now ends at the highest time, and begins at the steps whose sum fits best. The tester then had a correction overshoot, which paired with nothing. So the steps after a step back now count with it.
 
 **Cost.** Up to 16 pairs of times in a command that is logged once a minute, or every 5 s where records expire. A backup with rare cuts asks for a status once a minute.
 Clocks that were slow, were corrected, and fall back by as much again have the moments in between refused. `--accept-lost-writes` gets past that.

@@ -36,8 +36,14 @@ func (m *Manifest) NoteAhead(cutUs, aheadUs int64, now time.Time) {
 // were ahead since some earlier step if it returns them to about where they were before that. Otherwise it may itself be the error.
 func (m *Manifest) NoteSteps(cutUs int64, steps []*api.ClockStep) {
 	for i, back := range steps {
-		if fromMs, highestMs, found := undoneBy(back, steps[:i]); found {
-			if span := (Span{AfterUs: fromMs * 1000, BeforeUs: min(highestMs*1000, cutUs)}); m.hasMomentsIn(span) {
+		// A correction may overshoot, so the steps that follow it count as part of it too.
+		toMs := back.FromMs
+		for _, step := range steps[i:] {
+			if toMs += step.ToMs - step.FromMs; toMs >= back.FromMs {
+				break
+			}
+			fromMs, highestMs, found := undoneBy(&api.ClockStep{FromMs: back.FromMs, ToMs: toMs}, steps[:i])
+			if span := (Span{AfterUs: fromMs * 1000, BeforeUs: min(highestMs*1000, cutUs)}); found && m.hasMomentsIn(span) {
 				m.addFast(span)
 			}
 		}
@@ -52,7 +58,7 @@ func undoneBy(back *api.ClockStep, earlier []*api.ClockStep) (fromMs, highestMs 
 	slack := max(undone/4, leastSlack.Milliseconds())
 	for _, step := range slices.Backward(earlier) {
 		gained, highest = gained+step.ToMs-step.FromMs, max(highest, step.FromMs)
-		if miss := max(gained-undone, undone-gained); undone > 0 && gained > 0 && miss <= slack {
+		if miss := max(gained-undone, undone-gained); gained > 0 && miss <= slack {
 			fromMs, highestMs, found, slack = step.FromMs, highest, true, miss
 			if undone-gained <= leastSlack.Milliseconds() { // Nothing is left for an earlier step to explain.
 				break

@@ -45,6 +45,7 @@ func TestOnlyAStepBackThatUndoesAJumpMakesMomentsFast(t *testing.T) {
 		"a small step, and a large one":    {[][2]int64{{2000, 2080}, {2200, 2600}, {2700, 2220}}, []Span{{2000 * s, 2700 * s}}},
 		"set right in two steps":           {[][2]int64{{2000, 2400}, {2500, 2300}, {2350, 2150}}, []Span{{2000 * s, 2500 * s}}},
 		"a power cut long before":          {[][2]int64{{1100, 1130}, {2000, 2597}, {2700, 2100}}, []Span{{2000 * s, 2700 * s}}},
+		"a correction that overshoots":     {[][2]int64{{2000, 2400}, {2500, 1900}, {1950, 2150}}, []Span{{2000 * s, 2500 * s}}},
 		"a jump beyond the cut":            {[][2]int64{{2000, 9000}, {9100, 2100}}, []Span{{2000 * s, 5000 * s}}},
 		"a jump before the backup":         {[][2]int64{{100, 700}, {800, 200}}, nil},
 		"a power cut, and a step back":     {[][2]int64{{1100, 1400}, {3000, 2980}}, nil},

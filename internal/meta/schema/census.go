@@ -12,15 +12,15 @@ import (
 //
 //	format (1 byte) | length (2) | Lo | length (2) | Hi | the cursor in the table | checksum (4)
 //
-// It has the range because the first call may have narrowed that, by `after` or by a page's cursor. If the census ends an
-// exact walk, it has the second format, in which that page's cursor follows Hi, with its length.
+// It has the range because the first call may have narrowed that, by `after` or by a page's cursor. If the census ends a
+// walk, it has the second format, in which that page's cursor follows Hi, with its length.
 const censusFormat, walkCensusFormat = 2, 3
 
 // CensusPlace is how far a query's census has come.
 type CensusPlace struct {
 	// InTable is a cursor of the table, or empty at the beginning.
 	InTable []byte
-	// Walk, unless empty, is the cursor of the page after which the census counts. No row may cross it until the census ends.
+	// Walk, unless empty, is the cursor of the page after which the census counts. If the walk is exact, no row may cross it until the census ends.
 	Walk string
 }
 

@@ -158,7 +158,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 		return nil, err
 	}
 	p.Format = d.View().Format
-	if !resumed && p.Exact() {
+	if !resumed && version.Has(p.Format, version.ExactWalks) {
 		at.Walk = req.Cursor
 	}
 	lagMs := new(uint32)
@@ -180,7 +180,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 			return d.countPages(b, query)
 		}
 	}
-	if err == nil && ended && at.Walk != "" && !req.Inexact {
+	if err == nil && ended && at.Walk != "" && !req.Inexact && x.OrderBit() != 0 {
 		err = d.confirmWalk(b, req, at.Walk)
 	}
 	if err != nil {
@@ -194,7 +194,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	return reply, nil
 }
 
-// beginsAlike reports whether a query has the whole range of a census, which a cursor that is not kept may have narrowed.
+// beginsAlike reports whether a query has the whole range of a census, which `after` may have narrowed.
 func beginsAlike(x *schema.Index, query *api.QueryRequest, census *schema.Plan) bool {
 	p, err := x.Plan(query)
 	return err == nil && bytes.Equal(p.Lo, census.Lo) && bytes.Equal(p.Hi, census.Hi)

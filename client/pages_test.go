@@ -204,7 +204,7 @@ func TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan(t *testing.T
 
 	// The walk's later calls begin at a cursor. Here that is not an exact one, since the index has no sort fields.
 	table := f.catalog.Tables[0]
-	plan, err := schema.NewIndex(table, table.Indexes[1].Definition).Plan(&api.QueryRequest{Match: query.Match})
+	plan, err := schema.NewIndex(table, table.Indexes[1].Definition).Plan(&api.QueryRequest{Match: query.Match.(record.Doc)})
 	wantError(t, err, nil)
 	query.Cursor = plan.Cursor(append(plan.Value, 1))
 	f.with(func() { scans = 0 })

@@ -74,11 +74,12 @@ func Each(ctx context.Context, total int64, do func(context.Context, int64) erro
 }
 
 // persistAmong is Persist for as long as other calls get done. When thousands of loaders overload one shard, some
-// record is refused for a whole minute by mere chance.
+// record is refused for a whole minute by mere chance. So do some of an audit's pages time out.
 func persistAmong(ctx context.Context, done *atomic.Int64, call func() error) error {
 	for {
 		before := done.Load()
-		if err := Persist(ctx, call); Code(err) != api.Error_OVERLOADED || done.Load() == before {
+		err := Persist(ctx, call)
+		if code := Code(err); code != api.Error_OVERLOADED && code != api.Error_UNAVAILABLE || done.Load() == before {
 			return err
 		}
 	}

@@ -148,6 +148,9 @@ func scan[T any](
 					reply, err = cluster.Scan(ctx, req)
 					return err
 				})
+				if err != nil {
+					return err
+				}
 				pagesRead.Add(1)
 				for _, doc := range reply.GetRecords() {
 					page = append(page, parse(doc))
@@ -159,7 +162,7 @@ func scan[T any](
 				}
 				visiting.Unlock()
 				if cursor = reply.GetCursor(); len(cursor) == 0 {
-					return err
+					return nil
 				}
 			}
 		})

@@ -13,6 +13,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
+// The parts divide the listers among them, down to so many each. Thousands at once would only time out.
+const leastListers = 16
+
 // SharedStore is a Store whose audit the parts of a run can divide among them. quillmart.Shop describes the calls.
 type SharedStore interface {
 	StatusStore
@@ -109,7 +112,7 @@ func (t *tallier) tallyWritten(ctx context.Context, merchant int64) error {
 // the parts in turn: page after page, the largest would take one reader longer than all the rest.
 func (t *tallier) tallyListings(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listers)
+	group.SetLimit(max(listers/int(t.Part.Count), leastListers))
 	cuts := map[int64]int64{}
 	draws := t.Data.Orders / t.stretchOrders
 	for i := range draws { // Each stands for so many orders.

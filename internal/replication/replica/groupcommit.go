@@ -116,6 +116,9 @@ func (s *Set) releaseOnTime() {
 	if len(s.group) > 0 {
 		s.releaseGroup()
 		s.Logs.ExpectOthers()
+		if s.Lane.Load() >= spareLoad {
+			s.Logs.NoteBusy()
+		}
 	}
 }
 

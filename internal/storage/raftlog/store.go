@@ -84,6 +84,7 @@ type Store struct {
 	endInDoubt   bool
 	end          endFile
 	ahead        ahead
+	spacing      spacing
 
 	wake     futex.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
@@ -265,6 +266,10 @@ func (s *Store) linger() {
 	if lingers {
 		sched.Nap(lingerFor)
 	}
+	if wait := s.spacing.wait(time.Now()); wait > 0 {
+		sched.Nap(wait)
+	}
+	s.spacing.lastSync = time.Now()
 }
 
 // Sync makes all that is submitted durable and runs its callbacks. It reports

@@ -110,7 +110,7 @@ The last columns are µs for an operation, from a profile of 8 s.
 older commit and another load, so other changes share in the difference.
 
 **Fivefold levels showed no gain here.** The nodes wrote as much as they had with tenfold ones, and compactions took more CPU in these short profiles. We kept them for the benchmark's ten minutes, since a freshly loaded engine must first
-fill its new level. That is a guess, and the two must be run in turn.
+fill its new level. That is a guess, and the two must be run in turn. [The benchmark](../speed/disk-work.md#tried-and-left-out) has since shown the same gain again.
 
 ## What we would do next
 

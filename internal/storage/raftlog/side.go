@@ -51,6 +51,8 @@ func (y *sideSyncer) syncBoth(segment, end vfs.File) error {
 	switch {
 	case y == nil:
 		return errors.Join(end.SyncData(), segment.SyncData())
+	case kWay.Load() == 2:
+		y.left++
 	case y.left == 0:
 		return y.syncInTurn(segment, end)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 	// lingerFor is about the time that entries take to reach a follower's log. Their leader must wait for that anyway.
 	lingerFor = 150 * time.Microsecond
 )
+
+var kGap, kLinger, kWay = trial.New("gap", 0), trial.New("linger", 150), trial.New("way", 0)
 
 // ErrCorrupt is wrapped by errors which mean that durable bytes have changed.
 var ErrCorrupt = errors.New("the Raft log is corrupt")
@@ -241,8 +244,13 @@ func (s *Store) Run(ctx context.Context) error {
 	s.setSideSyncer(side)
 	defer s.setSideSyncer(nil)
 	defer context.AfterFunc(ctx, s.wake.Ring)()
+	var last time.Time
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
 		s.linger()
+		if left := kGap.Micros() - time.Since(last); left > 0 {
+			sched.Nap(left)
+		}
+		last = time.Now()
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
@@ -262,7 +270,7 @@ func (s *Store) linger() {
 	lingers := s.mu.next.lingers
 	s.mu.Unlock()
 	if lingers {
-		sched.Nap(lingerFor)
+		sched.Nap(kLinger.Micros())
 	}
 }
 
@@ -345,7 +353,7 @@ func (s *Store) write(f *frame) (err error) {
 // of a frame that came after the last deadline, or a power cut could leave both files changed since then.
 func (s *Store) commit(reached extent, frame []byte, grown bool) error {
 	file := s.syncer.active.file
-	if grown || !s.end.canCopy(frame) || !s.end.coversWrites() {
+	if kWay.Load() == 1 || grown || !s.end.canCopy(frame) || !s.end.coversWrites() {
 		if err := file.SyncData(); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 // A flush or a compaction would keep a CPU for seconds, and the kernel lets a thread
@@ -31,6 +32,8 @@ func (e *Engine) restBetweenSlices() time.Duration {
 	behind := max(e.condition.sublevels.Load()-usualSublevels, int64(4*(e.buffers.flushes()-1)), 0)
 	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
+
+var kSlice = trial.New("slice", 1)
 
 // pacedFS paces the writers of an engine's tables.
 type pacedFS struct {
@@ -78,8 +81,8 @@ type pacedFile struct {
 
 // Write gets a block or two at a time, and none of Pebble's locks is held.
 func (f *pacedFile) Write(p []byte) (int, error) {
-	if rest := f.engine.restBetweenSlices(); rest > 0 && time.Since(f.restedAt) >= timeSlice {
-		sleep(rest)
+	if rest := f.engine.restBetweenSlices(); rest > 0 && time.Since(f.restedAt) >= timeSlice*time.Duration(kSlice.Load()) && kSlice.On() {
+		sleep(rest * time.Duration(kSlice.Load()))
 		f.restedAt = time.Now()
 	}
 	return f.buffer.Write(p)

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -31,6 +34,7 @@ func (e *Engine) flushIf(due func() bool) error {
 		return nil
 	}
 	e.stale.Store(false)
+	began, held, before := time.Now(), e.buffers.bytes.Load(), e.flushedBytes.Load()
 	f, err := e.writeSpaces(e.buffers.freeze())
 	if err != nil {
 		return err
@@ -46,6 +50,11 @@ func (e *Engine) flushIf(due func() bool) error {
 		}
 	}
 	e.buffers.dropFrozen()
+	by := map[string]int{}
+	for _, g := range f.growth {
+		by[fmt.Sprintf("%q", g.family.keys().lower[prefixBytes:])] += g.bytes >> 10
+	}
+	fmt.Fprintln(os.Stderr, "FLUSH", began.Format("15:04:05"), time.Since(began), "held", held>>20, "tables", len(f.paths), (e.flushedBytes.Load()-before)>>20, by)
 	return e.measureFamilies(f.growth)
 }
 

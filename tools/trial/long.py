@@ -53,7 +53,7 @@ def run(name, binary, rate, secs, flags):
         except OSError: pass
     if perf: perf.send_signal(2); perf.wait()
     pickle.dump((pids, str(b.pid), rows, f"{binary} {rate} {secs}s {flags} {os.environ.get('LLK', '')}"), open(f"{D}/{name}.pk", "wb"))
-def stages(o, pids, title):
+def stages(o, pids, title, rows):
     import hashlib, math, statistics as st
     H = collections.defaultdict(lambda: collections.defaultdict(C)); t0 = o["start"]; S = {t: s for t, s in enumerate(o["series"], t0) if {"login", "list", "close", "signup"} <= set(s["waits"])}
     for p in pids:
@@ -74,8 +74,13 @@ def stages(o, pids, title):
         m = lambda f: st.median(map(f, ts)); w = lambda k, p: m(lambda t: S[t]["waits"][k][p + "_ms"])
         say(f" {label}({len(ts)}) cpu{m(lambda t: S[t]['server_cpu_s'] / max(S[t]['answered'], 1)) * 1e6:.0f} L{w('login', 'p50'):.2f}/{w('list', 'p99'):.1f} W{w('close', 'p50'):.1f}/{m(W):.1f} " + " ".join(f"{k} {q(ts, k, (.5, .99))}" for k in (sorted(set().union(*(H[t] for t in ts))) if full else ()) if k != "gc"))
     gc = [t for t in S if H[t]["gc"]]; calm = [t for t in S if t not in gc]
-    say(" gaps ms/s: " + " ".join(f"{k} {sum(sum(H[t][k].values()) for t in calm) / len(calm) / 1000:.0f}" for k in ("gAll", "gWork", "gVol", "gInvol", "gNap", "gSteal")))
     line("calm", calm, 1); line("gc", gc, 1); line("bad", [t for t in calm if W(t) > 3 * st.median(map(W, calm))], 1)
+    top = lambda t, k: 2 ** ((b := max(H[t][k], default=0)) // 4) * (1 + (b % 4 + .5) / 4) / 1000
+    say(f" over 25: {sum(W(t) > 25 for t in S)}; by 30 s W/cpu: " + " ".join(f"{st.median(map(W, ts)):.0f}/{st.mean(S[t]['server_cpu_s'] for t in ts) * 10:.0f}" for a in range(t0, max(S), 30) if (ts := [t for t in S if a <= t < a + 30])))
+    for t in sorted(sorted(S, key=W)[-16:]):
+        if t in rows and t + 1 in rows:
+            d = lambda k: rows[t + 1][k] - rows[t][k]
+            say(f"{t - t0}{'G' * (t in gc)} W{W(t):.0f} T{S[t]['waits']['token_list']['p99_ms']:.0f} l{S[t]['waits']['late']['p99_ms']:.0f} x{d('steal')} d{d('disk'):.0f} w{d('wrms') / max(d('wr'), 1):.1f} s{q([t], 'sync', (.5,))}/{top(t, 'sync'):.0f} c{top(t, 'cycle'):.0f}x{sum(H[t]['cycle'].values())}")
     period = int(os.environ.get("PERIOD", 1)); knobs = [(k.split("=")[0], k.split("=")[1].split("/")) for k in title.split(" ")[-1].split(",") if "/" in k and "=" in k]
     arm = lambda name, vs, t: t // 4 % len(vs) if name == 'gcv' else hashlib.md5(f"{name}{t // period}".encode()).digest()[0] % len(vs)
     cols = [(n, vs, j) for n, vs in knobs if n[:2] != "gc" for j in range(1, len(vs))]
@@ -118,7 +123,7 @@ def read(name, deep):
         say(" " + " ".join(f"{c} {v:.1f}({kern[c]:.0f})" for c, v in cats.most_common()))
         if deep:
             say(" F " + " ".join(f"{short(k)} {v:.1f}" for k, v in flat.most_common(50))); say(" T " + tree(folded, .45)); say(" G " + tree(gfold, .7))
-    stages(o, pids, title)
+    stages(o, pids, title, rows)
     if os.environ.get("SERIES") == "0": return
     text = []
     for i, s in enumerate(o["series"]):

@@ -33,6 +33,7 @@ const (
 	lingerFor = 150 * time.Microsecond
 )
 
+var hSync = trial.NewHist("sync")
 var kGap, kLinger, kWay = trial.New("gap", 0), trial.New("linger", 150), trial.New("way", 0)
 
 // ErrCorrupt is wrapped by errors which mean that durable bytes have changed.
@@ -251,8 +252,14 @@ func (s *Store) Run(ctx context.Context) error {
 			sched.Nap(left)
 		}
 		last = time.Now()
-		if _, err := s.Sync(); err != nil {
+		worked, err := s.Sync()
+		if err != nil {
 			return err
+		}
+		if worked {
+			hSync.Add(time.Since(last), 1)
+		} else {
+			last = time.Time{}
 		}
 		s.signalAhead()
 	}

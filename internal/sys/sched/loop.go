@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 	"math"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ import (
 
 // A loop is taken over when one of its turns has lasted between once and twice stuckAfter.
 const stuckAfter = 50 * time.Millisecond
+
+var hCycle = trial.NewHist("cycle")
 
 // Sockets are one loop's connections to peers and clients.
 // Poll, Flush and Interrupt must be safe for concurrent use.
@@ -141,6 +144,9 @@ func (p *Loop) drive(ctx context.Context) {
 		held := p.Sockets.Flush()
 
 		now := p.clock.Now()
+		if now-start > 2*time.Millisecond {
+			hCycle.Add(now-start, 1)
+		}
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
 		p.load.Store(math.Float64bits(pace.load))

@@ -73,10 +73,12 @@ type Engine struct {
 	refreshDue chan struct{}
 	crew       *stopper.Crew
 	buffers    *buffers
-	sweeps     sweeps
-	condition  condition
-	garbage    garbage
-	families   families
+	// deletionsPausedAt is when they last began to, or nil.
+	deletionsPausedAt atomic.Pointer[time.Time]
+	sweeps            sweeps
+	condition         condition
+	garbage           garbage
+	families          families
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.

@@ -46,26 +46,6 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return &pacedFile{File: file, buffer: bufio.NewWriterSize(file, writeBytes), engine: fs.engine, restedAt: time.Now()}, nil
 }
 
-// Remove rests after a table whose deletion was slow. A file system may discard the blocks at once, and the disk may do
-// nothing else meanwhile. The tables that one compaction replaces would then hold up every sync for a tenth of a second.
-func (fs pacedFS) Remove(name string) error {
-	began := time.Now()
-	err := fs.FS.Remove(name)
-	if rest := fs.engine.restAfterDeleting(time.Since(began)); rest > 0 && strings.HasSuffix(name, ".sst") {
-		time.Sleep(rest)
-	}
-	return err
-}
-
-// restAfterDeleting is bounded, so that deletions keep up with compactions on any disk.
-func (e *Engine) restAfterDeleting(took time.Duration) time.Duration {
-	const slow, longestRest = 500 * time.Microsecond, 20 * time.Millisecond
-	if took < slow || !e.serving.Load() || e.cfg.Disk.Full() {
-		return 0
-	}
-	return min(4*took, longestRest)
-}
-
 // Unwrap lets Pebble see which file system it is on.
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 

@@ -47,6 +47,10 @@ func (m *Error) CloneVT() *Error {
 		copy(tmpBytes, rhs)
 		r.Record = tmpBytes
 	}
+	if rhs := m.NoDeleteAfter; rhs != nil {
+		tmpVal := *rhs
+		r.NoDeleteAfter = &tmpVal
+	}
 	if rhs := m.Item; rhs != nil {
 		tmpVal := *rhs
 		r.Item = &tmpVal
@@ -500,6 +504,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Inexact = m.Inexact
 	r.RowsOf = m.RowsOf
 	r.Assumes = m.Assumes.CloneVT()
+	r.Offline = m.Offline
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1098,6 +1103,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Token != that.Token {
+		return false
+	}
+	if p, q := this.NoDeleteAfter, that.NoDeleteAfter; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
@@ -1775,6 +1783,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if !this.Assumes.EqualVT(that.Assumes) {
+		return false
+	}
+	if this.Offline != that.Offline {
 		return false
 	}
 	if this.Bulk != that.Bulk {
@@ -2630,6 +2641,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.NoDeleteAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NoDeleteAfter))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Token) > 0 {
 		i -= len(m.Token)
@@ -3778,6 +3794,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.Offline {
+		i--
+		if m.Offline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Assumes != nil {
 		size, err := m.Assumes.MarshalToSizedBufferVT(dAtA[:i])
@@ -5566,6 +5594,9 @@ func (m *Error) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NoDeleteAfter != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NoDeleteAfter))
+	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
@@ -6038,6 +6069,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Assumes != nil {
 		l = m.Assumes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Offline {
+		n += 3
 	}
 	if m.Bulk {
 		n += 3
@@ -6969,6 +7003,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Token = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoDeleteAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoDeleteAfter = &v
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
@@ -10011,6 +10065,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Offline = bool(v != 0)
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)

@@ -77,10 +77,11 @@ def stages(o, pids, title, rows):
     line("calm", calm, 1); line("gc", gc, 1); line("bad", [t for t in calm if W(t) > 3 * st.median(map(W, calm))], 1)
     top = lambda t, k: 2 ** ((b := max(H[t][k], default=0)) // 4) * (1 + (b % 4 + .5) / 4) / 1000
     say(f" over 25: {sum(W(t) > 25 for t in S)}; by 30 s W/cpu: " + " ".join(f"{st.median(map(W, ts)):.0f}/{st.mean(S[t]['server_cpu_s'] for t in ts) * 10:.0f}" for a in range(t0, max(S), 30) if (ts := [t for t in S if a <= t < a + 30])))
-    for t in sorted(sorted(S, key=W)[-16:]):
+    say(f" seconds with a sync over 28 ms: {sum(top(t, 'sync') > 28 for t in S)}; deletions over 16 ms: {sum(n for t in S for b, n in H[t]['del'].items() if b >= 56)}; MB {rows[max(t for t in rows if t <= max(S))]['disk'] - rows[t0]['disk']:.0f}")
+    for t in sorted(sorted(S, key=W)[-14:]):
         if t in rows and t + 1 in rows:
             d = lambda k: rows[t + 1][k] - rows[t][k]
-            say(f"{t - t0}{'G' * (t in gc)} W{W(t):.0f} T{S[t]['waits']['token_list']['p99_ms']:.0f} l{S[t]['waits']['late']['p99_ms']:.0f} x{d('steal')} d{d('disk'):.0f} w{d('wrms') / max(d('wr'), 1):.1f} s{q([t], 'sync', (.5,))}/{top(t, 'sync'):.0f} c{top(t, 'cycle'):.0f}x{sum(H[t]['cycle'].values())}")
+            say(f"{t - t0}{'G' * (t in gc)} W{W(t):.0f} T{S[t]['waits']['token_list']['p99_ms']:.0f} l{S[t]['waits']['late']['p99_ms']:.0f} x{d('steal')} d{d('disk'):.0f} w{d('wrms') / max(d('wr'), 1):.1f} s{q([t], 'sync', (.5,))}/{top(t, 'sync'):.0f} c{top(t, 'cycle'):.0f}x{sum(H[t]['cycle'].values())} D{top(t, 'del'):.0f}x{sum(H[t]['del'].values())}/{sum(n for b, n in H[t]['del'].items() if b >= 56)}")
     period = int(os.environ.get("PERIOD", 1)); knobs = [(k.split("=")[0], k.split("=")[1].split("/")) for k in title.split(" ")[-1].split(",") if "/" in k and "=" in k]
     arm = lambda name, vs, t: t // 4 % len(vs) if name == 'gcv' else hashlib.md5(f"{name}{t // period}".encode()).digest()[0] % len(vs)
     cols = [(n, vs, j) for n, vs in knobs if n[:2] != "gc" for j in range(1, len(vs))]

@@ -4,7 +4,7 @@ It takes the disk to serve one request at a time. A request's time runs from its
 import sys,re,json,subprocess as sp,collections as C,os,tempfile,threading,time,glob,shutil
 name,binary,secs=sys.argv[1:4]; env=dict(a.split('=') for a in sys.argv[4:])
 d=tempfile.mkdtemp(); data=f'/dev/shm/disk-{os.getpid()}.data'; off=time.time()-time.monotonic()
-ino={}; gcs=[]; cpu=[]; done=threading.Event()
+ino={}; longs=[]; gcs=[]; cpu=[]; done=threading.Event()
 def watch():
     seen={}
     while not done.wait(.5):
@@ -15,13 +15,16 @@ def watch():
                     if b=='log.end' or b.endswith('.log') and b[0]=='0': ino[str(os.stat(root+'/'+b).st_ino)]='end' if b=='log.end' else 'seg'
                     elif b.endswith('.log'):
                         f=open(root+'/'+b,errors='replace'); f.seek(seen.get(root+b,0)); t=f.read(); seen[root+b]=f.tell()
+                        longs.extend(x.split()[1:] for x in t.splitlines() if x.startswith('LONG') and len(x.split())==6)
                         if re.search(r'^gc \d',t,re.M): gcs.append(time.monotonic()-.3)
                 except OSError: pass
 w=threading.Thread(target=watch); w.start()
+if 'STACKS' in env: stacks=sp.Popen(['perf','record','-q','-k','CLOCK_MONOTONIC','-C','0-20','-F','499','-g','-D',env['STACKS']+'000','-o','/dev/shm/disk-stacks.data','sleep',str(int(secs)+8)])
 sp.run(['perf','record','-q','-a','-k','CLOCK_MONOTONIC','-m','1024','-o',data,'-e','block:block_rq_issue,block:block_rq_complete,block:block_bio_queue,ext4:ext4_sync_file_enter,ext4:ext4_sync_file_exit,ext4:ext4_writepages','--',
   binary,'bench','steady','--rate',env.get('RATE','100000'),'--duration',secs+'s','--audit=false','--restore-load','--json',d+'/r.json'],env={**os.environ,**env,'TMPDIR':d,'GODEBUG':'gctrace=1'},stdout=open(d+'/out','w'),stderr=sp.STDOUT)
 done.set(); w.join(); sys.stdout=open(name+'.txt','w'); print('==',name,open(d+'/out').read().splitlines()[-1])
 r=json.load(open(d+'/r.json')); r=(r.get('runs') or [r])[0]; shutil.rmtree(d); t0=r['start']-off; N=len(r['series'])
+json.dump(dict(t0=t0,longs=longs,r=r),open(name+'.json','w'))
 cur={}; bio={}; iss={}; last=0; ent={}
 S=[C.defaultdict(lambda:[0,0,0.0,0.0]) for _ in range(N)]; Y=[C.defaultdict(list) for _ in range(N)]
 for l in sp.Popen(['perf','script','-i',data,'-F','tid,time,event,trace'],stdout=sp.PIPE,stderr=sp.DEVNULL,text=True).stdout:
@@ -50,9 +53,11 @@ W=[p99(s,('create','close','update','signup')) for s in range(N)]; G={int(t-t0) 
 def row(label,ss):
     n=len(ss); y=sorted(v for s in ss for v in Y[s]['seg']) or [0]; T=lambda k,i:sum(S[s][k][i] for s in ss)/n
     worst=max((S[s][k][3],k) for s in ss for k in K); med=lambda v:sorted(v)[n//2]
-    print(label,f"w{med([W[s] for s in ss]):.0f} l{med([p99(s,('login',)) for s in ss]):.1f} st{sum(steal(s,s+1) for s in ss)/n:.1f}",
-      *(f"{T(k,0):.0f}/{T(k,1)/1e6:.0f}/{T(k,2)*1e3:.0f}" if T(k,0) else '-' for k in K),f"y{y[len(y)//2]*1e3:.1f}/{y[int(len(y)*.99)]*1e3:.0f}/{y[-1]*1e3:.0f} {worst[1][:3]}{worst[0]*1e3:.0f}")
+    print(label,f"w{med([W[s] for s in ss]):.0f} t{med([p99(s,('token_list',)) for s in ss]):.0f} g{med([p99(s,('late',)) for s in ss]):.0f} st{sum(steal(s,s+1) for s in ss)/n:.1f}",
+      *(f"{T(k,0):.0f}/{T(k,1)/1e6:.0f}/{T(k,2)*1e3:.0f}" if T(k,0) else '-' for k in K),f"y{y[len(y)//2]*1e3:.1f}/{y[int(len(y)*.99)]*1e3:.0f}/{y[-1]*1e3:.0f} {worst[1][:3]}{worst[0]*1e3:.0f}",*(f'{k[0]}{k[-1]}{max(v):.0f}x{len(v)}' for k in ('cycle','nap','sleep','queue','sync') if (v:=[float(x[4])*1e3 for x in longs if x[0]==k and int((float(x[3])-t0)//1) in ss])))
 print('n/MB/ms:',*K,'; over 25:',sum(x>25 for x in W),'with gc:',sum(W[s]>25 for s in G if 0<=s<N),'gcs:',sum(0<=s<N for s in G))
 for a in range(0,N,30): row(f'{a}+',range(a,min(a+30,N)))
 for s in sorted(sorted(range(N),key=lambda s:-W[s])[:int(env.get('WORST',30))]): row(f"{s}{'G'*(s in G)}",[s])
+if 'STACKS' in env: stacks.wait()
+print('flushes:',*(f'{float(x[3])-t0:.0f}:{float(x[4]):.1f}' for x in longs if x[0]=='flush'))
 print('w:',*(f'{x:.0f}' for x in W))

@@ -123,6 +123,7 @@ type frame struct {
 	start       position
 	previousEnd int // of the segment before, if this frame starts a new one
 	done        []func()
+	began       time.Time
 	lingers     bool // more is about to be submitted
 }
 
@@ -218,6 +219,7 @@ func (s *Store) submit(records []byte, done []func(), expectsOthers bool) positi
 			next.previousEnd, s.mu.tail = end, at(s.mu.tail.segment()+1, headerBytes)
 		}
 		next.start = s.mu.tail
+		next.began = time.Now()
 		next.bytes = append(next.bytes, zeros[:frameHeaderBytes]...)
 	}
 	next.bytes = append(next.bytes, records...)
@@ -281,6 +283,9 @@ func (s *Store) Sync() (worked bool, err error) {
 	}
 	worked = len(f.bytes) > 0 || len(f.done) > 0
 	if len(f.bytes) > 0 {
+		sched.Long("queue", time.Since(f.began), 8*time.Millisecond)
+		t := time.Now()
+		defer func() { sched.Long("sync", time.Since(t), 6*time.Millisecond) }()
 		if err := s.write(&f); err != nil {
 			return false, s.fail(fmt.Errorf("writing the Raft log in %s: %w", s.directory.path, err))
 		}

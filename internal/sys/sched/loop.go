@@ -141,6 +141,7 @@ func (p *Loop) drive(ctx context.Context) {
 		held := p.Sockets.Flush()
 
 		now := p.clock.Now()
+		Long("cycle", now-start, 4*time.Millisecond)
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
 		p.load.Store(math.Float64bits(pace.load))
@@ -148,9 +149,11 @@ func (p *Loop) drive(ctx context.Context) {
 		if busy {
 			if left := start + cycle - now; left > 0 {
 				Nap(left)
+				Long("nap", p.clock.Now()-now, 4*time.Millisecond)
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
 			p.sleep(&d, now, timeout)
+			Long("sleep", p.clock.Now()-now-timeout, 4*time.Millisecond)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -31,10 +33,14 @@ func (e *Engine) flushIf(due func() bool) error {
 		return nil
 	}
 	e.stale.Store(false)
+	t := time.Now()
+	defer func() { sched.Long("flush", time.Since(t), 0) }()
 	f, err := e.writeSpaces(e.buffers.freeze())
 	if err != nil {
 		return err
 	}
+	t2 := time.Now()
+	defer func() { sched.Long("ingest", time.Since(t2), 0) }()
 	if len(f.paths) > 0 {
 		stats, err := e.db.IngestWithStats(context.Background(), f.paths)
 		if err != nil {

@@ -19,7 +19,7 @@ def watch():
                         if re.search(r'^gc \d',t,re.M): gcs.append(time.monotonic()-.3)
                 except OSError: pass
 w=threading.Thread(target=watch); w.start()
-if 'STACKS' in env: stacks=sp.Popen(['perf','record','-q','-k','CLOCK_MONOTONIC','-C','0-20','-F','499','-g','-D',env['STACKS']+'000','-o','/dev/shm/disk-stacks.data','sleep',str(int(secs)+8)])
+if 'STACKS' in env: stacks=sp.Popen(['perf','record','-q','-k','CLOCK_MONOTONIC','-C','0-20','-F','99','-g','-D','3000','-o','/dev/shm/disk-stacks.data','sleep',str(int(secs)+8)])
 sp.run(['perf','record','-q','-a','-k','CLOCK_MONOTONIC','-m','1024','-o',data,'-e','block:block_rq_issue,block:block_rq_complete,block:block_bio_queue,ext4:ext4_sync_file_enter,ext4:ext4_sync_file_exit,ext4:ext4_writepages','--',
   binary,'bench','steady','--rate',env.get('RATE','100000'),'--duration',secs+'s','--audit=false','--restore-load','--json',d+'/r.json'],env={**os.environ,**env,'TMPDIR':d,'GODEBUG':'gctrace=1'},stdout=open(d+'/out','w'),stderr=sp.STDOUT)
 done.set(); w.join(); sys.stdout=open(name+'.txt','w'); print('==',name,open(d+'/out').read().splitlines()[-1])
@@ -58,6 +58,18 @@ def row(label,ss):
 print('n/MB/ms:',*K,'; over 25:',sum(x>25 for x in W),'with gc:',sum(W[s]>25 for s in G if 0<=s<N),'gcs:',sum(0<=s<N for s in G))
 for a in range(0,N,30): row(f'{a}+',range(a,min(a+30,N)))
 for s in sorted(sorted(range(N),key=lambda s:-W[s])[:int(env.get('WORST',30))]): row(f"{s}{'G'*(s in G)}",[s])
-if 'STACKS' in env: stacks.wait()
-print('flushes:',*(f'{float(x[3])-t0:.0f}:{float(x[4]):.1f}' for x in longs if x[0]=='flush'))
+if 'STACKS' in env:
+    stacks.wait(); L=C.defaultdict(list); U=C.defaultdict(C.Counter); F=C.Counter(); n=0; tot=0
+    for k,pid,tid,t,took in longs:
+        if k=='cycle' and float(took)>.012 and 0<float(t)-t0<N: L[tid].append((float(t)-float(took),float(t))); tot+=float(took)
+    kinds=dict(zeros='keepAhead',sync=r'raftlog.\(\*Store\).Run|sideSyncer',flush='flushIf',sweep='sweepAsked',merge='mergeAll',compact=r'\(\*DB\).compact',gc='gcBgMark|bgsweep',resident='Refresh',loopread=r'\(\*space\).(Get|Scan)',loop=r'Loop\).drive',kworker='worker_thread',idle='do_idle',other='')
+    for blk in sp.run(['perf','script','-i','/dev/shm/disk-stacks.data','-F','tid,time,ip,sym'],capture_output=True,text=True).stdout.split('\n\n'):
+        l=blk.strip().split('\n'); h=l[0].split()
+        if len(h)<2 or not 0<=(t:=float(h[1][:-1]))-t0<N: continue
+        U[int(t-t0)//60][next(k for k,v in kinds.items() if re.search(v,blk))]+=1
+        if any(x<t<y for x,y in L.get(h[0],())): n+=1; F.update({x.split()[-1].split('/')[-1] for x in l[1:]})
+    os.remove('/dev/shm/disk-stacks.data')
+    for m,u in U.items(): print('us/op',m,*(f'{k}={u[k]/99/min(60,N-60*m)*10:.1f}' for k in kinds if k!='idle'))
+    print(f'cycles over 12 ms: {tot:.1f} s, on CPU {n/99:.1f}:',*[f'{f[-22:]}:{c}' for f,c in F.most_common() if re.search('pebble|runtime.(gc|wb|bulk|mall|memclr)|fault|raftlog|Tick$|Save|Evac|drive',f)][:22])
+print('flushes:',*(f'{float(x[3])-t0:.0f}:{float(x[4]):.0f}' for x in longs if x[0]=='flush' and x[1]==longs[0][1]))
 print('w:',*(f'{x:.0f}' for x in W))

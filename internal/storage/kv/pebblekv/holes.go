@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 )
 
 // A deleted key stays in Pebble until a compaction takes it to the lowest level, and until then an iterator
@@ -42,6 +43,15 @@ type holes struct {
 	found int
 	// filled has the keys that were committed during a sweep's step. It is nil at other times.
 	filled [][]byte
+	// sweepDoublings is how many sweeps in a row have found little.
+	sweepDoublings atomic.Int32
+}
+
+// count returns how many holes have ever been found.
+func (h *holes) count() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.found
 }
 
 // after returns the place of the first hole that ends after a key.

@@ -91,7 +91,7 @@ type space struct {
 	// pending is borrowed from the first write until the commit. At other times it is none, which stays empty.
 	pending *pending
 	none    pending
-	// commits and deleted count what the space has done since it was opened. The latter counts keys.
+	// commits counts those since the space was opened, and deleted the keys since it last asked for a sweep.
 	commits, deleted int
 	// prefetched is the prefetch that is in use, or nil.
 	prefetched *prefetch
@@ -171,7 +171,8 @@ func (s *space) noteDeletes(p *pending) {
 	for _, w := range p.writes {
 		if len(p.value(w)) == 0 {
 			deletes = true
-			if s.deleted++; s.deleted%sweepEvery == 0 {
+			if s.deleted++; s.deleted >= sweepEvery<<s.holes.sweepDoublings.Load() {
+				s.deleted = 0
 				s.engine.sweeps.ask(&s.view, p.key(w))
 			}
 		}

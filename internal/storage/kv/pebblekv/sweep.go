@@ -12,8 +12,10 @@ import (
 // in random order form runs only at the very end, and then everywhere at once.
 
 const (
-	// A space asks for a sweep after so many deletes.
-	sweepEvery = 256
+	// A space asks for a sweep after so many deletes. Its seeks cost as much as stepping over thousands of deleted keys,
+	// so each sweep that finds only a few holes doubles that number, at most so many times.
+	sweepEvery, maxSweepDoublings = 256, 4
+	fewHoles                      = 8
 	// A sweep goes in steps of so many live keys, and ends with one that finds no hole.
 	sweepStepKeys = 16
 )
@@ -49,11 +51,17 @@ func (e *Engine) sweepAsked() {
 		}
 	}
 	for v, key := range e.sweeps.take() {
-		all := familyOf(key).keys()
+		all, before := familyOf(key).keys(), v.holes.count()
 		for i, rest := range [...]keyRange{{key, all.upper}, {all.lower, key}} {
 			for ; !rest.empty() && e.serving.Load(); pause() {
 				rest = v.sweepStep(rest, i == 1, pause)
 			}
+		}
+		doublings := &v.holes.sweepDoublings
+		if v.holes.count()-before > fewHoles {
+			doublings.Store(0)
+		} else {
+			doublings.Store(min(doublings.Load()+1, maxSweepDoublings))
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A space asks for a sweep after so many deletes.
-	sweepEvery = 256
+	sweepEvery = 1024
 	// A sweep goes in steps of so many live keys, and ends with one that finds no hole.
 	sweepStepKeys = 16
 )

@@ -10,14 +10,14 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 )
 
-// A frame and its copy are synced at once, in one of two ways. The cheap one has the kernel begin to write the copy, and
-// then syncs both files in turn. That overlaps the writes, but not the flushes of the disk's cache. Where those are slow,
-// a second thread syncs the copy, which takes half as much CPU again. journal/storage/one-sync.md has the measurements.
+// A frame and its copy are synced at once, by two threads. That saves a slow disk a third of a write's time. A quick disk
+// gains less than the thread and the copy's bytes cost, so there a frame and then its bare record are synced in turn.
+// journal/storage/one-sync.md and journal/speed/disk-work.md have the measurements.
 
 const (
 	// A second sync that takes longer than this is worth a thread.
 	slowSecondSync = 400 * time.Microsecond
-	// The thread then takes twice as many syncs as the last time, and at most so many, before the cheap way is tried again.
+	// The thread then takes twice as many syncs as the last time, and at most so many, before syncs in turn are tried again.
 	maxSyncsAside = 4096
 	// A start knows nothing of its disk, and begins with the way that is never slower.
 	firstSyncsAside = 16
@@ -46,13 +46,13 @@ func (y *sideSyncer) stop() {
 	y.begin.Ring()
 }
 
+// wanted reports whether the next commit should be synced at once. Without a sideSyncer every one is.
+func (y *sideSyncer) wanted() bool { return y == nil || y.left > 0 }
+
 // syncBoth takes the files in turn if there is no sideSyncer.
 func (y *sideSyncer) syncBoth(segment, end vfs.File) error {
-	switch {
-	case y == nil:
+	if y == nil {
 		return errors.Join(end.SyncData(), segment.SyncData())
-	case y.left == 0:
-		return y.syncInTurn(segment, end)
 	}
 	y.left--
 	y.file = end
@@ -62,17 +62,13 @@ func (y *sideSyncer) syncBoth(segment, end vfs.File) error {
 	return errors.Join(err, y.err)
 }
 
-func (y *sideSyncer) syncInTurn(segment, end vfs.File) error {
-	waited, err := end.SyncTo(2 * slotBytes) // On some file systems this is a whole sync.
-	if err = errors.Join(err, segment.SyncData()); err != nil {
-		return err
-	}
-	began := time.Now()
-	err = end.SyncData()
-	if waited || time.Since(began) > slowSecondSync {
+// noteSecondSync is told when the second of two syncs in turn began, once it has ended.
+func (y *sideSyncer) noteSecondSync(began time.Time) {
+	switch {
+	case y.wanted():
+	case time.Since(began) > slowSecondSync:
 		y.left, y.stretch = y.stretch, min(2*y.stretch+1, maxSyncsAside)
-	} else {
+	default:
 		y.stretch = 0
 	}
-	return err
 }

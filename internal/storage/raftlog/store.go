@@ -345,10 +345,11 @@ func (s *Store) write(f *frame) (err error) {
 // of a frame that came after the last deadline, or a power cut could leave both files changed since then.
 func (s *Store) commit(reached extent, frame []byte, grown bool) error {
 	file := s.syncer.active.file
-	if grown || !s.end.canCopy(frame) || !s.end.coversWrites() {
+	if !s.syncer.side.wanted() || grown || !s.end.canCopy(frame) || !s.end.coversWrites() {
 		if err := file.SyncData(); err != nil {
 			return err
 		}
+		defer s.syncer.side.noteSecondSync(time.Now())
 		return s.end.record(reached)
 	}
 	if err := s.end.writeWithCopy(reached, frame); err != nil {

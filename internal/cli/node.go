@@ -158,7 +158,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.DurationVar(&cfg.LogSlow, "log-slow", 0, "log the calls that take this long, in three lines a second at most (default 100ms)")
 	// --commit-interval makes fewer and larger commits, which take less CPU and fewer packets. It is off since writes then wait for it, and a
 	// loaded node keeps an interval by itself. Turn it on where CPU is dearer than a write's wait. See journal/speed/commit-timing.md.
-	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "have a busy node commit only so often; longer costs less CPU, and makes writes wait more (default: as soon as the last commit has ended, or every 2ms if the node is loaded or its commits are slow, and up to 8ms across a slow network)")
+	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "have a busy node commit only so often; longer costs less CPU, and makes writes wait more (default: as soon as the last commit has ended, or every 2ms if the node is loaded or its commits are slow)")
 	f.DurationVar(&cfg.CheckInterval, "check-interval", 0, "how often each shard's replicas compare checksums of their state (default 24h)")
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")
 	f.IntVar(&cfg.HotReads, "hot-reads", 0, "queries a second at which other shards help to answer those of an index value (default 20000)")

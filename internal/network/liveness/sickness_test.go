@@ -441,13 +441,3 @@ func TestANodeThatRunsInBurstsIsFoundStarvedAndRestsThoughAPeerGoesDown(t *testi
 		t.Error("it would take leaderships back at once")
 	}
 }
-
-func TestPeersAreDistantOnlyIfEvenTheQuickestTripIsSlow(t *testing.T) {
-	m := newWard(3).nodes[0]
-	m.sickness.usual[roundTrip].mean = 4000
-	for quickest, want := range map[time.Duration]time.Duration{0: 0, 500 * time.Microsecond: 0, time.Millisecond: 4 * time.Millisecond} {
-		if m.quickest = (quickestTrip{current: quickest}); m.DistantRoundTrip() != want {
-			t.Errorf("with a quickest trip of %v, it is %v, want %v", quickest, m.DistantRoundTrip(), want)
-		}
-	}
-}

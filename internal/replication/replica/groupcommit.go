@@ -19,19 +19,14 @@ import (
 // those of the wall clock. All lanes of a copyset's nodes then propose at the same moment, and a node syncs once for its
 // own entries and its peers'. A wrong clock only loses that.
 //
-// Across a network, a write waits for several round trips in any case, and each packet costs far more than on one machine.
-// So the interval there doubles, up to two round trips. The longer ones' times are among the shorter ones', so nodes that
-// choose differently still sync together. journal/cluster/peak-on-a-billion.md has the measurements.
-//
 // A write that needs two commits in a row would wait twice, and the second time for most of an interval. So its
 // commands are hurried: they are proposed at once, as long as they are few. journal/speed/commit-timing.md has the
 // measurements.
 
-// DefaultCommitInterval is the time between those fixed times, on a quick network.
+// DefaultCommitInterval is the time between those fixed times.
 const DefaultCommitInterval = 2 * time.Millisecond
 
 const (
-	tripsInInterval, longestCommitInterval = 2, 4 * DefaultCommitInterval
 	// A node is busy if an interval would hold this many commands. A lone client that waits for each write never makes it
 	// so.
 	busyCommands = 2
@@ -45,8 +40,6 @@ const (
 // groupCommit is a lane's part in that.
 type groupCommit struct {
 	busy bool
-	// doublings is how often the network has the usual interval doubled.
-	doublings int
 	// selfClocked says that a group need not wait for the timer.
 	selfClocked bool
 	// group is the leaders whose commands wait. The timer is set if any are left at the end of a turn.
@@ -64,17 +57,7 @@ type groupCommit struct {
 	hurries int
 }
 
-func (s *Set) commitInterval() time.Duration {
-	return cmp.Or(s.CommitInterval, DefaultCommitInterval<<s.doublings)
-}
-
-// SetRoundTrip takes the usual time of a round trip between the cluster's nodes, or 0 if they are near.
-func (s *Set) SetRoundTrip(trip time.Duration) {
-	s.doublings = 0
-	for 2*DefaultCommitInterval<<s.doublings <= min(tripsInInterval*trip, longestCommitInterval) {
-		s.doublings++
-	}
-}
+func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, DefaultCommitInterval) }
 
 func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()

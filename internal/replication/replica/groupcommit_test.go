@@ -51,17 +51,3 @@ func TestALaneKeepsToTheFixedTimesWhileItsCommitsAreSlow(t *testing.T) {
 		}
 	}
 }
-
-func TestTheIntervalGrowsWithTheRoundTripUnlessItIsGiven(t *testing.T) {
-	const ms = time.Millisecond
-	s := foundedBy(t, 1, 2, 3).set
-	for _, c := range []struct{ trip, given, want time.Duration }{
-		{0, 0, 2 * ms}, {1900 * time.Microsecond, 0, 2 * ms}, {2 * ms, 0, 4 * ms}, {5 * ms, 0, 8 * ms}, {80 * ms, 0, 8 * ms},
-		{ms / 5, 0, 2 * ms}, {80 * ms, 3 * ms, 3 * ms},
-	} {
-		s.CommitInterval = c.given
-		if s.SetRoundTrip(c.trip); s.commitInterval() != c.want {
-			t.Errorf("with a trip of %v and %v given, it is %v, want %v", c.trip, c.given, s.commitInterval(), c.want)
-		}
-	}
-}

@@ -64,8 +64,6 @@ type Loop struct {
 	slice atomic.Int64
 	// load holds the bits of a float64.
 	load atomic.Uint64
-	// trip is what SetRoundTrip was given.
-	trip atomic.Int64
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
@@ -82,9 +80,6 @@ func NewLoop(clock Clock) *Loop {
 
 // Load returns the share of its time that the loop has lately worked for. Any goroutine may ask.
 func (p *Loop) Load() float64 { return math.Float64frombits(p.load.Load()) }
-
-// SetRoundTrip takes the usual time of a round trip between the cluster's nodes, or 0 if they are near. Any goroutine may call it.
-func (p *Loop) SetRoundTrip(trip time.Duration) { p.trip.Store(int64(trip)) }
 
 // Step gives each lane one turn, for a simulation. It reports whether any had
 // work, and when the next timer is due.
@@ -146,7 +141,6 @@ func (p *Loop) drive(ctx context.Context) {
 		held := p.Sockets.Flush()
 
 		now := p.clock.Now()
-		pace.trip = time.Duration(p.trip.Load())
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
 		p.load.Store(math.Float64bits(pace.load))

@@ -39,16 +39,3 @@ func TestCyclesGrowWithTheLoad(t *testing.T) {
 		}
 	}
 }
-
-func TestCyclesGrowWithTheRoundTripButNotOnOneMachine(t *testing.T) {
-	for trip, want := range map[time.Duration]time.Duration{
-		0: shortCycle, nearTrip: shortCycle, 2 * time.Millisecond: 500 * time.Microsecond, time.Second: distantCycle,
-	} {
-		if got := (&pace{trip: trip}).cycle(); got != want {
-			t.Errorf("with a trip of %v a cycle takes %v, want %v", trip, got, want)
-		}
-		if got := (&pace{trip: trip, load: 1}).cycle(); got != longestCycle {
-			t.Errorf("with a trip of %v a full loop's cycle takes %v", trip, got)
-		}
-	}
-}

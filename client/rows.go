@@ -11,8 +11,8 @@ import (
 )
 
 // ErrInexact comes together with a count that may have missed or doubled a row that moved. Only a long count of an
-// index has it, and only until the cluster's upgrade from 0.1.0 has ended.
-var ErrInexact = errors.New("until the cluster's upgrade ends, so long a count may miss or double a row that moves")
+// index has it, and only until the cluster's upgrade from 0.1.0 has ended, or if it is Inexact and its key may not scan.
+var ErrInexact = errors.New("so long a count may miss or double a row that moves, until the cluster's upgrade ends or if it is inexact")
 
 // Row is one result of a scan or a query.
 type Row struct {

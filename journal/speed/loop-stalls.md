@@ -32,6 +32,8 @@ Quiet runs in turn, at fb36a495, with `-- --lanes N`. The first block took 30 s 
 | | 5 | 105, 103, 99 | 6.7, 11, 4.5 | 92, 356, 53 | 0; 1,758; 0 |
 | | 4 | 94, 89, 90 | 18, 7.2, 7.4 | failed, 97, failed | 76,664; 1,979; 38,081 |
 
+By HTTP at 70,000, five lanes took 201 µs and six 228, by the medians of three runs. A login's p99 was 10.0 to 11.1 ms with five, and 6.7 to 10.0 with six.
+
 **Six stay.** The lookups' tail ranks above CPU, and the goal is a higher rate on these cores, not a cheaper 100,000. `--lanes` gives the saving to whoever has the room.
 
 **Why a lane is so dear** is only partly known. In a profile of four lanes beside one of six, nearly every function took 15 to 60% longer with six, in the kernel too.
@@ -78,9 +80,11 @@ and `sync.Mutex` parks after a few microseconds. A loop is bound to its thread, 
 | Quiet | Parking (fb36a495) | **Spinning** (8096167f) |
 |---|--:|--:|
 | ms a second that the loops waited for these locks (one switched run) | 38 | 4 |
-SPINROWS
+| Login p99.9, ms, in five runs of 30 s in turn | 6.2, 6.8\*, 5.2, 5.1, 6.9 | 5.9\*, 3.7, 4.5, 4.6, 4.0 |
+| Its p99 | 2.3, 2.7\*, 1.8, 1.9, 1.9 | 2.5\*, 1.8, 1.9, 1.7, 1.8 |
+| Nodes' µs | 150, 148\*, 145, 147, 144 | 148\*, 144, 145, 143, 144 |
 
-In the switched run the p99s did not move, and the CPU rose by 0.7 ± 0.3%. Once one waiter has given up, the others park at once. Otherwise a holder that had lost its processor would wait for the spinning of every goroutine before it in the queue.
+The last two pairs ran on another such machine. In the switched run the p99s did not move, and the CPU rose by 0.7 ± 0.3%. Once one waiter has given up, the others park at once. Otherwise a holder that had lost its processor would wait for the spinning of every goroutine before it in the queue.
 We did not try to do without the locks, since two of them guard rules of safety.
 
 **Preemption: tried, and dropped.** The runtime preempts any goroutine after 10 ms, and one that is bound to its thread then takes 0.1 ms to come back, or several on a full machine. We had a loop unbind itself every 4 ms, and yield by the runtime's private `goyield`.
@@ -100,7 +104,7 @@ We did not mend that. With a collection in every second, preemptions beyond 0.6 
 | Raft, applying, and feeding the indexes | 21% |
 | Ticks, the loop itself and the rest on the lanes | 9% |
 | The log's syncer and zeros; the engine | 6%; 5% |
-| First touches of the heap | 5.5% |
+| First touches of the heap; the rest | 5.5%; 3% |
 
-Under the lanes no function of ours takes 0.5% by itself, and in the kernel's sending none but the wake-up takes 4% of that. It is all first reads of memory that has left the caches: a connection is used every 8 ms, and a shard every 5.
+On the lanes no function of ours but the prefetching takes 0.5% by itself, and in the kernel's sending none but the wake-up takes 4% of that. It is all first reads of memory that has left the caches: a connection is used every 8 ms, and a shard every 5.
 The roofline of 60 µs has one loop and one stream of entries for each node. To come near it would take one Raft group for each lane, and [that changes the unit of moving and rebuilding](packets.md#one-raft-group-for-each-copyset).

@@ -30,3 +30,18 @@ For about an hour the host withheld 16 to 54% of the CPUs, so no cost of these f
 
 Three failures under a load average of about 300 were not traced, and did not recur: `TestEveryCallSucceedsWhileALinkIsCut`, a lag of 13 s in the audit of
 `TestEveryPromiseHoldsThroughAnUpgrade`, and a tester's cluster that had no leader for 60 s after its start.
+
+## After the work on speed
+
+Two more testers tried the speed changes and the fixes beside them. Neither saw a lost write, or a wrong page or login.
+
+| Find | Done |
+|---|---|
+| Logs that were emptied just before a stop, or during a start, still took nodes down | [Fixed](../bugs/bug-emptied-logs.md), but for all nodes at once while they start |
+| A `no-scans` key's slow count was refused, in three forms | [Fixed](../bugs/bug-count-scans-for-a-no-scans-key.md), but with `after`. Its message for an inexact count blamed an upgrade, and was mended. |
+| `restore --at` lacked writes after clocks that stepped in three other patterns | [Fixed](../bugs/bug-jump-between-two-cuts.md) |
+| Longer cycles and commit intervals across a network added 60% to writes at round trips of 2 ms | Taken out |
+| A merge leaves a late import's absent lines in doubt, as a split does | The guide says so. |
+
+One checked over a million logins and 840,000 pages and totals against a model, beside kills, pauses and reshardings. Neither tried slow disks, and the second no mixed versions.
+A lead: clocks that creep ahead by under 5 s at a time and then step back may go unnoticed by a backup. The 83 outside scripts of the open bugs passed, 81 of them at 91b0f8cd and two at d0578a75. The earlier bugs' scripts and those of the collapses were not run again.

@@ -66,7 +66,7 @@ func supply(address uintptr) {
 	fault(address)
 	fault(address + hugePage - 1)
 	// Only small pages can still be missing. To ask for those that are there would take a tenth of a core for a heap of 2 GB.
-	if !resident(address) {
+	if oldTouch || !resident(address) {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePage, unix.MADV_POPULATE_WRITE)
 	}
 }
@@ -78,3 +78,5 @@ func resident(address uintptr) bool {
 	_, _, failure := unix.Syscall(unix.SYS_MINCORE, address, hugePage, uintptr(unsafe.Pointer(&room[0])))
 	return failure == 0 && !slices.ContainsFunc(pages, func(page byte) bool { return page&1 == 0 })
 }
+
+var oldTouch = strings.Contains(os.Getenv("OLD"), "t")

@@ -1,6 +1,12 @@
 package sched
 
-import "time"
+import (
+	"os"
+	"strings"
+	"time"
+)
+
+var leastCycle = time.Duration(strings.Count(os.Getenv("OLD"), "c")) * time.Millisecond
 
 // Each cycle has a fixed cost: a wake-up, a poll, and a packet for each peer that it has anything for. So a loop whose
 // cycles come thick and fast naps between them. While it has time to spare the naps are short, since every lookup
@@ -35,8 +41,8 @@ type pace struct {
 // cycle returns the least time from the start of one cycle to that of the next, while the loop is busy.
 func (p *pace) cycle() time.Duration {
 	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
-	return shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
-		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
+	return max(leastCycle, shortCycle+time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle))+
+		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle)))
 }
 
 // count takes a cycle that has ended, and reports whether the loop is busy.

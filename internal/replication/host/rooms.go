@@ -63,8 +63,10 @@ func (r *rooms) hear(node api.NodeID, said []*wire.LaneRoom) {
 
 // tickRoom has the lane's leaders steered by what it has just measured.
 func (w *worker) tickRoom() {
-	passing := w.host.rooms.noisy.Load() && !w.host.rooms.robbed.Load()
-	room := w.replicas.Steer(max(w.lane.Delay(), w.lane.DiskDelay()), w.admission.Refusing(), passing)
+	room := w.replicas.Steer(leadership.Signs{
+		Delay: max(w.lane.Delay(), w.lane.DiskDelay()), Refusing: w.admission.Refusing(),
+		Noisy: w.host.rooms.noisy.Load(), Robbed: w.host.rooms.robbed.Load(),
+	})
 	switch {
 	case room != leadership.Ample:
 		w.room.Store(new(room))

@@ -53,6 +53,8 @@ type Signs struct {
 	Refusing bool
 	// Noisy says that its node and the peers all stall often, and about equally.
 	Noisy bool
+	// Robbed says that its node's host takes far more of the CPU than is usual among that noise.
+	Robbed bool
 	// Sick says that its node is far slower than its peers, and PeerSick that one of those is.
 	Sick, PeerSick bool
 	// Load is that of all the shards that it leads, and Busiest that of one.
@@ -62,7 +64,7 @@ type Signs struct {
 }
 
 func (s Signs) pace() time.Duration {
-	if s.Noisy {
+	if s.Noisy && !s.Robbed {
 		return noisyPace
 	}
 	return 1

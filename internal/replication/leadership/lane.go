@@ -12,7 +12,8 @@ import (
 const (
 	// A lane with less load than this is not late for its sake, and would make no other lane late.
 	busyLoad = 100
-	// The busiest shard would lose most by a hand-over, and might be too much for any lane. So it goes only from this delay on.
+	// The busiest shard would lose most by a hand-over, and might be too much for any lane. So it goes only from this delay on,
+	// unless the cause is plainly the host.
 	farTooLate = 25 * time.Millisecond
 	// A late lane gives only to one whose delay is less by this factor. So a delay that all share moves nothing.
 	lessLateBy = 3
@@ -92,8 +93,11 @@ func (l *Lane) Room() Room { return l.room(l.signs) }
 
 // Late reports whether the lane would give some load away.
 func (l *Lane) Late() bool {
-	s := l.signs
-	return s.Load >= busyLoad && l.usualDelay >= lateDelay && (s.Refusing || s.Delay >= noDelay)
+	s, late := l.signs, lateDelay
+	if s.Robbed { // Any delay is then the beginning of more.
+		late = noDelay
+	}
+	return s.Load >= busyLoad && l.usualDelay >= late && (s.Refusing || s.Delay >= noDelay)
 }
 
 // Choose returns the voter to which a leader must now hand over, or nil. It is called once a tick for each.
@@ -143,7 +147,7 @@ func (l *Lane) relievedBy(load Load, v Voter) bool {
 	const leastOneIn = 100 // To hand over a shard with less of the lane's load would relieve nobody.
 	s := l.signs
 	isLast := s.Load-min(load, s.Load) < busyLoad
-	mayGo := load*leastOneIn >= s.Load && (load < s.Busiest || isLast && l.usualDelay >= farTooLate)
+	mayGo := load*leastOneIn >= s.Load && (load < s.Busiest || s.Robbed || isLast && l.usualDelay >= farTooLate)
 	return l.Late() && mayGo && v.Delay*lessLateBy <= l.usualDelay
 }
 

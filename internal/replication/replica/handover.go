@@ -29,14 +29,12 @@ type steering struct {
 	candidates []leadership.Voter
 }
 
-// Steer takes how long work has waited in this tick, whether some is refused and whether that may be noise, and returns what to tell the peers.
+// Steer takes those signs of this tick that only the host knows, adds the rest, and returns what to tell the peers.
 // It must precede Tick.
-func (s *Set) Steer(delay time.Duration, refusing, noisy bool) leadership.Room {
+func (s *Set) Steer(signs leadership.Signs) leadership.Room {
 	now := s.Lane.Now()
-	signs := leadership.Signs{
-		Delay: delay, Working: s.Lane.Load(), Refusing: refusing, Noisy: noisy,
-		Sick: s.Peer(s.Self).Sick, PeerSick: s.PeerSick(), Replicas: len(s.replicas),
-	}
+	signs.Working, signs.Replicas = s.Lane.Load(), len(s.replicas)
+	signs.Sick, signs.PeerSick = s.Peer(s.Self).Sick, s.PeerSick()
 	for _, r := range s.awake {
 		if t := r.term; t != nil && !r.closed {
 			t.load.recent.Tick(now)

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +67,7 @@ func (r *rooms) hear(node api.NodeID, said []*wire.LaneRoom) {
 func (w *worker) tickRoom() {
 	room := w.replicas.Steer(leadership.Signs{
 		Delay: max(w.lane.Delay(), w.lane.DiskDelay()), Refusing: w.admission.Refusing(),
-		Noisy: w.host.rooms.noisy.Load(), Robbed: w.host.rooms.robbed.Load(),
+		Noisy: w.host.rooms.noisy.Load() && !w.host.rooms.robbed.Load(), Robbed: !oldRobbed && w.host.rooms.robbed.Load(),
 	})
 	switch {
 	case room != leadership.Ample:
@@ -128,3 +130,5 @@ func (c *control) tickRooms() {
 		c.lanes = append(c.lanes, said)
 	}
 }
+
+var oldRobbed = strings.Contains(os.Getenv("OLD"), "r")

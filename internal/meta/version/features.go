@@ -135,8 +135,14 @@ const (
 const (
 	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
 	LastingCursors Feature = Format7
+	// ClockSteps has the catalog keep the last jumps of the cluster's time, for backups that have not seen them.
+	ClockSteps Feature = Format7
+	// OwnCursors ties a query's cursor to the rows of its index, and not only to their order.
+	OwnCursors Feature = Format7
 	// RankedIncarnations orders a node's incarnations, so that a snapshot from before a reboot is noticed.
 	RankedIncarnations Feature = Format7
+	// ServedAncestors has a shard take no loads if one that it came from has served.
+	ServedAncestors Feature = Format7
 	// SpentEscrows has a node that goes on without its escrow tell the witnesses so.
 	SpentEscrows Feature = Format7
 	// SpareExtents has each slot of the log's end file say twice where the log ends.
@@ -149,6 +155,10 @@ const (
 	EarlierCalls Feature = Format7
 	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
 	FeedStarts Feature = Format7
+	// LastDeletes tells an import that is resumed late since when a shard has deleted nothing.
+	LastDeletes Feature = Format7
+	// OfflineSamples lets an import look at the records of an offline table.
+	OfflineSamples Feature = Format7
 	// CheckedStandbys has a standby's shards wait for a check after a possible loss, and the role keep what a switch needs.
 	CheckedStandbys Feature = Format7
 	// FormerShards has a table list the shards that have been split or merged, to tell their tokens from those of lost shards.

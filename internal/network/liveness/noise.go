@@ -10,12 +10,11 @@ import "time"
 // included, lose much. One slow node therefore makes no noise. Among noise:
 //
 //   - heartbeats are not fast, and a peer may be silent for twice as long as any lately was;
-//   - a node is sick only if it stays slow for seconds, or is starved;
-//   - a late lane gives load away later, and a detour is taken later (packages leadership and detour);
-//   - a node is robbed while its host takes far more from it than theirs do from the peers. It is then given no load, and its late
-//     lanes give theirs away without that delay. But it is not sick: it can mostly still lead, and its peers may not have room for all of it.
+//   - a node is sick only if it stays slow for seconds, is starved, or is robbed: its host takes far more from it than theirs do from
+//     the peers. That lasts for minutes, with lulls, so it then rests for longer;
+//   - a late lane gives load away later, and a detour is taken later (packages leadership and detour).
 //
-// journal/recovery/noisy-hosts.md and journal/cluster/peak-on-a-billion.md have the numbers.
+// journal/recovery/noisy-hosts.md has the numbers.
 
 const (
 	// A timer or a tick that is so late shows a stall, and its window then counts as lost by mostLoss. Stolen time counts as it is, up to that.
@@ -25,10 +24,13 @@ const (
 	lossWindows = 75
 	// Noise begins at the first of these losses, in millionths, and ends at the second.
 	noisyLoss, quietLoss = 20_000, 10_000
-	// A node is robbed if its stolen time, as a mean over so many windows, passes its best peer's by the margin.
+	// A node is robbed if its stolen time, as a mean over so many windows, passes its best peer's by the margin. Up to
+	// that it still leads better than peers with half as much work again.
 	robbedWindows, robbedMargin = 8, 300_000
 	// A lane catches up between two stalls. One that has stayed the first of these behind for the second is starved, even among noise.
 	noisyLaneDelay, noisyStarvedTime = 100 * time.Millisecond, time.Second
+	// A node that is sick among noise stays so for this long after it was last slow.
+	noisyRest = 30 * time.Second
 	// Among noise a peer may be silent for up to so many times the usual silence.
 	mostNoisySilences = 3
 )
@@ -48,7 +50,8 @@ type noise struct {
 // Noisy reports whether this node and its peers all stall often.
 func (m *Monitor) Noisy() bool { return m.noise.noisy }
 
-// Robbed reports whether this node's host takes far more from it than is usual among noise.
+// Robbed reports whether this node's host takes far more from it than is usual among noise. It may be so without being
+// sick, since only one of its copyset may be that.
 func (m *Monitor) Robbed() bool { return m.noise.robbed }
 
 // judgeHost takes the window's stolen time, with its allowances, and what is usual for the peers.

@@ -67,7 +67,7 @@ func (r *rooms) hear(node api.NodeID, said []*wire.LaneRoom) {
 func (w *worker) tickRoom() {
 	room := w.replicas.Steer(leadership.Signs{
 		Delay: max(w.lane.Delay(), w.lane.DiskDelay()), Refusing: w.admission.Refusing(),
-		Noisy: w.host.rooms.noisy.Load(), Robbed: w.host.rooms.robbed.Load(),
+		Noisy: w.host.rooms.noisy.Load() && !w.host.rooms.robbed.Load(), Robbed: !oldRobbed && w.host.rooms.robbed.Load(),
 	})
 	switch {
 	case room != leadership.Ample:

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-var leastCycle = time.Duration(strings.Count(os.Getenv("OLD"), "c")) * time.Millisecond
+var oldCycle = strings.Contains(os.Getenv("OLD"), "n")
 
 // Each cycle has a fixed cost: a wake-up, a poll, and a packet for each peer that it has anything for. So a loop whose
 // cycles come thick and fast naps between them. While it has time to spare the naps are short, since every lookup
@@ -49,6 +49,9 @@ func (p *pace) cycle() time.Duration {
 	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
 	byLoad := shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
 		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
+	if oldCycle {
+		return byLoad
+	}
 	return max(byLoad, min((p.trip-nearTrip)/2, distantCycle))
 }
 

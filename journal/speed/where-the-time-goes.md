@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The peak on a billion records](../cluster/peak-on-a-billion.md) has the later table.
+
 ## The questions, written before the machines were started
 
 One machine has no room for more than 40 million records, and its nodes share a disk and a kernel. So it cannot answer these:

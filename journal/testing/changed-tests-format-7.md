@@ -51,3 +51,7 @@ Someone who had not made these changes read them.
   At first it did not decode those at all. It now does, so that a panic would show. 140,000 inputs passed.
 - The expected failures for another index's cursor, two kinds in an offline table, a random token for other items, and emptied logs are now plain tests that ask for more.
 - The test of a late import expects fewer lines to be left out. Its expected failure now covers only deletes.
+
+**`TestAFollowerThatWasLateIsNotAskedFirstAgain`** failed once in CI, with each follower asked once. If a stall makes the sound follower 27 ms late, the client asks neither for 5 s, as it should. With the process stopped for 40 ms in every 60,
+that came in one run of 100, before the work on speed and after it. The test now ends such a rest, and keeps its counts. **It is looser in one way:** up to ten of its 100 queries may give up, where none could in its first half.
+The helper that asks three times had the same flaw, and now ends a rest between its tries. The cases in which an answer must not stand are thereby tried three times, and not once.

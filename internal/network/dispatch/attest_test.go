@@ -116,12 +116,18 @@ func (s *attestingShard) ask(t *testing.T) (underProviso bool) {
 	return reply.Query.StoppedEarly
 }
 
+// endRests reports whether the followers were being spared, as they are for seconds after both have seemed late once.
+func (s *attestingShard) endRests() bool {
+	return s.link(2).restsUntil.Swap(0)|s.link(3).restsUntil.Swap(0) != 0
+}
+
 // eventually allows for a machine that is so busy that a follower seems late.
 func (s *attestingShard) eventually(t *testing.T) bool {
 	for range 3 {
 		if s.ask(t) {
 			return true
 		}
+		s.endRests()
 	}
 	return false
 }
@@ -157,8 +163,14 @@ func TestAFollowerThatWasLateIsNotAskedFirstAgain(t *testing.T) {
 	const queries = 100
 	s := newAttestingShard(t)
 	s.terms[2].Store(-1)
+	rests := 0
 	for range queries {
-		s.ask(t)
+		if s.ask(t); s.endRests() { // A stall of the machine has made the other seem late too.
+			rests++
+		}
+	}
+	if rests > queries/10 {
+		t.Errorf("%d queries gave up on both followers", rests)
 	}
 	if late, other := s.asked[2].Load(), s.asked[3].Load(); late == 0 || late > queries/2 || other < queries/2 {
 		t.Errorf("the mute follower was asked %d times, and the other %d", late, other)

@@ -1,0 +1,76 @@
+# The last runs of 0.3.0's work on speed
+
+Each ran on a virtual machine of 32 AMD EPYC cores that did nothing else. Its memory had been touched beforehand. A star marks a run in which the host withheld over 1% of the CPU. No answer was wrong. Waits are in ms.
+[The peak on a billion records](../cluster/peak-on-a-billion.md) has the runs on many machines.
+
+COMPARISON
+
+## Ten minutes at 100,000 a second: the limits did not hold
+
+One run of `bench steady --rate 100000 --duration 600s`, at eef71b05. The host withheld 0.5%, but 2.7 and 1.5% in the first two minutes. The audit passed.
+
+| | Measured | The limit |
+|---|--:|---|
+| A login: median; p99 | 0.66; 2.9 | 10 is allowed. The bare round trip's p99 was 2.4. |
+| A close: median; p99 | 7.2; **125** | 25 |
+| Failed calls | **0.20%** | 0.01% |
+| A match appeared within | **2,056** | 2,000 |
+| The nodes' µs an operation | 163 | About 60 by the roofline, and 120 is the target |
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The median second's p99 of a close | 13 | 13 | 13 | 11 | 11 | 13 | 13 | 15 | 14 | 15 |
+| Seconds in which that was over 25 | 4 | 3 | 6 | 5 | 3 | 9 | 18 | 25 | 22 | 25 |
+| µs an operation | 148 | 159 | 165 | 156 | 158 | 167 | 168 | 170 | 168 | 168 |
+
+**We do not know why the calls failed.** Our script did not print their seconds, and the machine is gone. The generator itself did not send 117,559 of the 120,900, as when 30,000 are under way. 3,233 were refused as overloaded, and 57 found no leader.
+That fits one or two stalls of a second or two in which the generator ran on, such as the one disk's. It would fit a stall of our own as well. 0.2.0 was not run beside it, so we cannot say that it is not new.
+
+From the seventh minute a third of the seconds are slow, which collections alone cannot explain, since those come every 15 to 20 s. LOCALRUN
+
+## The worst hour, shortened to 160 s
+
+Three runs of `bench worst-hour --duration 160s --audit=false` at 4a449105, none of them void. 0.2.0's figures are from three earlier runs, and so are not in turn.
+
+| | Goal | 0.2.0 | Now |
+|---|--:|--:|--:|
+| Failed calls | 0.01% | 12.1%, 0, 0 | 0, 0, 0 |
+| Lookup p99 in the 10 s after the kill | 10 | 27, 27, 55 | 3.3, 3.7, 2.9 |
+| The slowest lookup then | 100 | 129, 113, 167 | **114**, 90, 87 |
+| The slowest after the freeze | 100 | | 88, **112**, 89 |
+| Lookup p99 after the zone is cut off | 10 | failed, 42, 35 | **30, 39, 31** |
+| Of the whole run | 10 | failed, 16, 16 | **19, 21, 20** |
+| Writes' p99 during the build | 25 | 48, 51, 61 | **34, 64, 35** |
+
+Most of the gain after the kill is [a generator that keeps up](../recovery/failover-timeline.md), and not a quicker failover. While the zone is cut off, the slow node is in a third of the majorities.
+
+## HTTP, and a light load
+
+In turn with 0.2.0. HTTP ran at 4a449105 for 12 s, and the light load at eef71b05 for 6 s.
+
+| | Nodes' µs | Login, median | Its p99 | Slowest write's p99 |
+|---|--:|--:|--:|--:|
+| HTTP at 60,000 a second: 0.2.0 | 252, 247, 258\* | 1.7, 1.5, 1.9 | 6.2, 6.1, 9.1 | 41, 32, 54 |
+| Now | 259, 256, 258 | **2.4, 2.1, 2.4** | 11, 7.6, 7.3 | 38, 25, 30 |
+| The Go client at 2,000: 0.2.0 | 1,411; 1,291; 1,347 | 0.42, 0.37, 0.39 | 0.84, 0.70, 0.78 | 3.4, 3.0, 3.8 |
+| Now | 1,406; 1,343; 1,462 | 0.41, 0.38, 0.43 | 0.83, 0.77, 0.90 | 3.4, 3.5, 4.2 |
+
+A login by HTTP is 0.6 ms slower at the median. We take that for [the third clock](../indexes/third-clock.md), and did not time it alone.
+
+## What was kept without three valid runs of its own
+
+The rule was that a change stays only if three valid runs in turn show its gain alone. [The spinning locks](loop-stalls.md) meet it. These do not:
+
+| Change | Its evidence |
+|---|---|
+| [Spaced syncs](disk-work.md) | Six valid runs that switched it each second. The form that landed applies only to busy lanes, and was not timed alone. |
+| [One flush for the engine and the log](disk-work.md) | Counts of flushes |
+| [Less garbage in the client](clients-garbage.md) | Counts, and three valid worst hours, whose later version had a fix for logins too |
+| [Less garbage in the nodes](nodes-garbage.md) | Counts. No run shows a gain. |
+| [`mincore`, and the new leader's pages](../cluster/peak-on-a-billion.md) | Profiles on noisy machines, and benchmarks of the functions |
+
+## What stands in the way
+
+- **Of 120 µs:** the price of six lanes, and [a flat profile of cache misses](loop-stalls.md#what-stands-in-the-way). Four lanes take 113 µs, and refuse writes at 150,000. Flushes and compactions add about 20 once the data has grown.
+- **Of a p99 of 1.5 ms:** that is about a calm second's. [Collections](nodes-garbage.md) and flushes add the rest.
+- **Of ten minutes:** collections, [a disk that three nodes keep busy](disk-work.md), and the stall above.

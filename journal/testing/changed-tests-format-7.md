@@ -55,3 +55,4 @@ Someone who had not made these changes read them.
 **`TestAFollowerThatWasLateIsNotAskedFirstAgain`** failed once in CI, with each follower asked once. If a stall makes the sound follower 27 ms late, the client asks neither for 5 s, as it should. With the process stopped for 40 ms in every 60,
 that came in one run of 100, before the work on speed and after it. The test now ends such a rest, and keeps its counts. **It is looser in one way:** up to ten of its 100 queries may give up, where none could in its first half.
 The helper that asks three times had the same flaw, and now ends a rest between its tries. The cases in which an answer must not stand are thereby tried three times, and not once.
+A reviewer planted three bugs, and our first form missed a rest that begins although the answer has stood. The test now fails for that, and catches all three. The reviewer could not repeat the failure in 500 stalled runs.

@@ -165,7 +165,9 @@ func TestAFollowerThatWasLateIsNotAskedFirstAgain(t *testing.T) {
 	s.terms[2].Store(-1)
 	rests := 0
 	for range queries {
-		if s.ask(t); s.endRests() { // A stall of the machine has made the other seem late too.
+		if stood, rested := s.ask(t), s.endRests(); stood && rested {
+			t.Fatal("a rest began though the answer stood")
+		} else if rested { // A stall of the machine has made the other seem late too.
 			rests++
 		}
 	}

@@ -3,7 +3,21 @@
 Each ran on a virtual machine of 32 AMD EPYC cores that did nothing else. Its memory had been touched beforehand. A star marks a run in which the host withheld over 1% of the CPU. No answer was wrong. Waits are in ms.
 [The peak on a billion records](../cluster/peak-on-a-billion.md) has the runs on many machines.
 
-COMPARISON
+## Beside 0.2.0 and PostgreSQL
+
+Three rounds of `bench/compare.sh` at eef71b05, with 30 s for each rate. None was void, all kept the limits, and our audits passed. [The CSV](../../bench/results/peers.csv) has every row, and [the last one](../results/peers-4f40daba.csv) is kept.
+This version ran 30,000 a second on the same cluster first, and 0.2.0 began afresh, which favours that one's writes.
+
+| At 100,000 a second | Target | 0.2.0 | Now |
+|---|--:|--:|--:|
+| Nodes' µs an operation | 120 | 143, 144, 141 | **143, 143, 142** |
+| Slower lookup's p99 | 1.5 | 1.75, 2.01, 1.70 | **1.84, 1.75, 1.70** |
+| Its p99.9 | 6 | 27, 7.8, 4.8 | **6.5**, 4.3, 5.5 |
+| A page's p99 | | 1.75, 2.01, 1.70 | 1.58, 1.52, 1.45 |
+| Slowest write's p99 | 25 | 10, 16, 11 | 12, 12, 13 |
+
+So the CPU and the logins' p99 have not moved. The pages' p99 is an eighth lower. The p99.9 of 51 ms, with which this work began, did not come back in any run of 0.2.0 on these machines, and 27 ms was the nearest.
+At 30,000 a second we took 342 µs and PostgreSQL 230, with a lookup p99 of 0.93 and 1.3 ms.
 
 ## Ten minutes at 100,000 a second: the limits did not hold
 
@@ -26,7 +40,20 @@ One run of `bench steady --rate 100000 --duration 600s`, at eef71b05. The host w
 **We do not know why the calls failed.** Our script did not print their seconds, and the machine is gone. The generator itself did not send 117,559 of the 120,900, as when 30,000 are under way. 3,233 were refused as overloaded, and 57 found no leader.
 That fits one or two stalls of a second or two in which the generator ran on, such as the one disk's. It would fit a stall of our own as well. 0.2.0 was not run beside it, so we cannot say that it is not new.
 
-From the seventh minute a third of the seconds are slow, which collections alone cannot explain, since those come every 15 to 20 s. LOCALRUN
+From the seventh minute a third of the seconds are slow, which collections alone cannot explain, since those come every 15 to 20 s.
+
+**A second run shows the disk.** It was on another such machine, at 12d0a1e6, and sampled the disk each second. It is void, since the host withheld 1 to 7% in each minute, and **12% of its calls failed.**
+
+| Minute | 2 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The median second's p99 of a close | 9 | 9 | 14 | 20 | 39 | failed | failed | failed |
+| MB written a second | 325 | 295 | 306 | 468 | 627 | 413 | 505 | 461 |
+| A write to the disk, ms | 0.14 | 0.14 | 0.21 | 0.33 | 1.2 | 3.2 | 3.4 | 1.7 |
+| Discards under way, ms a second | 42 | 29 | 43 | 155 | 712 | 1,466 | 1,255 | 1,005 |
+
+In the sixth and seventh minutes the bytes double, presumably as compactions reach a further level, and so the file system discards far more. From 387 s on there were spells of up to 20 s in which the disk took next to nothing, and single writes took seconds.
+Nodes counted as down meanwhile. Service came back a few seconds after a spell. From about 490 s the machine's 47 GB were also full, which spoils the last two minutes: the nodes held 45 GB, against 32 in the first run.
+We cannot tell whether the discards stall the disk, or only wait in its queue. Try a file system without `discard` first, then the [pause of deletions](disk-work.md), and find what compactions write from the sixth minute on.
 
 ## The worst hour, shortened to 160 s
 
@@ -73,4 +100,4 @@ The rule was that a change stays only if three valid runs in turn show its gain 
 
 - **Of 120 µs:** the price of six lanes, and [a flat profile of cache misses](loop-stalls.md#what-stands-in-the-way). Four lanes take 113 µs, and refuse writes at 150,000. Flushes and compactions add about 20 once the data has grown.
 - **Of a p99 of 1.5 ms:** that is about a calm second's. [Collections](nodes-garbage.md) and flushes add the rest.
-- **Of ten minutes:** collections, [a disk that three nodes keep busy](disk-work.md), and the stall above.
+- **Of ten minutes:** collections, and above all [one disk for three nodes](disk-work.md), once compactions write twice as much.

@@ -57,10 +57,11 @@ func (fs pacedFS) Remove(name string) error {
 	return err
 }
 
-// restAfterDeleting is bounded, so that deletions keep up with compactions on any disk.
+// restAfterDeleting is zero while obsolete tables pile up. Compactions can replace them faster than rests would let them go,
+// and they would then fill the disk.
 func (e *Engine) restAfterDeleting(took time.Duration) time.Duration {
 	const slow, longestRest = 500 * time.Microsecond, 20 * time.Millisecond
-	if took < slow || !e.serving.Load() || e.cfg.Disk.Full() {
+	if took < slow || !e.serving.Load() || e.cfg.Disk.Full() || e.condition.obsoleteBytes.Load() > e.cfg.flushBytes() {
 		return 0
 	}
 	return min(4*took, longestRest)

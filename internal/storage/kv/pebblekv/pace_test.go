@@ -1,6 +1,8 @@
 package pebblekv
 
 import (
+	"crypto/rand"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,4 +33,43 @@ func TestASlowDeletionOfATableIsFollowedByARestUnlessTheDiskIsFull(t *testing.T)
 			}
 		}
 	})
+}
+
+// heldFS deletes no table until released is closed.
+type heldFS struct {
+	vfs.FS
+	released chan struct{}
+}
+
+func (fs heldFS) Remove(name string) error {
+	if strings.HasSuffix(name, ".sst") && fs.PathBase(fs.PathDir(name)) != fillDir {
+		<-fs.released
+	}
+	return fs.FS.Remove(name)
+}
+
+func TestDeletionsDoNotRestWhileObsoleteTablesPileUp(t *testing.T) {
+	t.Parallel()
+	fs := heldFS{vfs.NewMem(), make(chan struct{})}
+	e, err := Open(Config{FS: fs, Dir: "state", MemoryBytes: minMemoryBytes})
+	must(t, err)
+	defer func() { close(fs.released); must(t, e.Close()) }()
+	if e.restAfterDeleting(time.Millisecond) == 0 {
+		t.Fatal("deletions do not rest though none waits")
+	}
+	s, row := e.Space(1), make([]byte, 4096)
+	for deadline := time.Now().Add(time.Minute); int64(e.measure().Table.ObsoleteSize) <= e.cfg.flushBytes(); {
+		if time.Now().After(deadline) {
+			t.Fatal("no compaction has replaced a flush's bytes")
+		}
+		for range 64 {
+			_, _ = rand.Read(row)
+			s.Set(row[:8], row)
+		}
+		s.Commit()
+		time.Sleep(10 * time.Millisecond)
+	}
+	if rest := e.restAfterDeleting(time.Millisecond); rest > 0 {
+		t.Errorf("deletions rest for %v, though more than a flush's bytes wait for them", rest)
+	}
 }

@@ -34,7 +34,7 @@ const (
 )
 
 // condition is what Pebble last said of itself. To ask takes its main lock, which may be held for long.
-type condition struct{ sublevels atomic.Int64 }
+type condition struct{ sublevels, obsoleteBytes atomic.Int64 }
 
 // Behind returns the share of new writes, from 0 to 1, that should be refused to let flushes and compactions catch up.
 func (e *Engine) Behind() float64 {
@@ -101,5 +101,6 @@ func (e *Engine) flushIfStale(last *flushes, count int64) {
 func (e *Engine) measure() *pebble.Metrics {
 	m := e.db.Metrics()
 	e.condition.sublevels.Store(int64(m.Levels[0].Sublevels))
+	e.condition.obsoleteBytes.Store(int64(m.Table.ObsoleteSize))
 	return m
 }

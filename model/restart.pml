@@ -11,6 +11,7 @@
  *
  * -DRESUMES lets a process that is catching up restart once under its marker. It asks again, but may go on by its stored target
  * instead of the missing answers. The code does that only for a current disk, and here any may.
+ * -DTAILS lets any process but a leader take the entries by which another's log goes on from its own, whatever its term (package mend).
  * -DREADS adds a read, -DFORGETS lets an empty twin drop its vector, and -DLED skips the election of term 1.
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -264,6 +265,13 @@ bool forgot;
 #define withinScope(p) (n[p].phase != recovering || number(n[p].vector, id(p)) <= NUMBERS)
 #define backing(own)   (self.backers | (own -> bit(id(me)) : 0))
 
+#define lastTerm(l) (l >= 8 -> 3 : (l >= 4 -> 2 : l / 2))
+#ifdef NO_CONTINUATION
+#define goesOn(l, from) (l != from)
+#else
+#define goesOn(l, from) (l > from && l % bit(lastTerm(from) + 1) == from)
+#endif
+
 inline meet(j) {
   if
   :: d_step { asksForVotes(j) && heeds(me, j) && deserves(me, n[j].log) &&
@@ -285,6 +293,10 @@ inline meet(j) {
   :: d_step { asks(me, j) && answers(j) && withinScope(me) -> ask(me, j) }
   :: d_step { peers(me, j) && running(me) && (N == 3 || me != 0) && n[j].phase != off && withinScope(j) && self.vector != n[j].vector ->
        merge(me, n[j].vector); syncSoon(me) }
+#ifdef TAILS
+  :: d_step { peers(me, j) && running(me) && running(j) && self.role != leader && self.vector == n[j].vector && goesOn(n[j].log, self.log) ->
+       follow(me, lastTerm(n[j].log)); self.log = n[j].log; sync(me); advance(me) }
+#endif
   fi
 }
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // The promises allow for the loss of one disk at a time. So a schedule is played in
@@ -98,7 +100,9 @@ func (w *world) beginAct() bool {
 		return false
 	}
 	w.act++
-	w.rebooted, w.mendable, w.gaveUp = nil, false, false
+	// A machine that is still away has yet to recover from its reboot.
+	w.rebooted = slices.DeleteFunc(w.rebooted, func(node api.NodeID) bool { return w.absentee == nil || node != w.absentee.disk.node })
+	w.mendable, w.gaveUp = false, false
 	w.stats.LaterActs++
 	w.suspect, w.healed, w.undos, w.lostNode = w.nextSuspect(), false, nil, 0
 	w.note("the cluster is repaired, and now %s is the suspect", w.suspect)

@@ -7,14 +7,17 @@
 // The same messages serve a recovering voter that fetches what only a replica without a vote has (lend.go).
 //
 // Package rejoin decides whose entries may be taken, and what a replica may do while it lacks some. The method is from
-// Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage", 2018. model/mend.pml checks it.
+// Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage", 2018. model/mend.pml checks it, and
+// model/restart.pml the taking of later entries.
 package mend
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
@@ -149,16 +152,41 @@ func (m *Mender) lend(to api.NodeID, query *wire.Mend) {
 	}
 	if len(answer.Entries) > 0 {
 		m.send(to, answer)
+	} else if m.hasPassed(holeOf(query)) && m.takesTail() {
+		m.AskForTail(to, &wire.LogEnd{Index: math.MaxUint64})
 	}
+}
+
+// hasPassed reports whether this log reaches the end of another's hole, behind which that has entries. It may still be unable
+// to lend: it has trimmed those entries, or lacks the anchor. A question for a tail is no hole, so two logs do not keep asking each other.
+func (m *Mender) hasPassed(h raftlog.Hole) bool {
+	return h.Anchor >= h.Last && h.Last <= m.Replica.Last().Index
+}
+
+// takesTail reports whether this replica takes the entries that a damaged one has beyond its log. One that is in Raft does so only as a
+// voter without a leader. If the third replica may be an old copy, nothing else would let the shard elect one.
+func (m *Mender) takesTail() bool {
+	if _, holed := m.Log.Hole(); holed {
+		return false
+	}
+	votes := slices.ContainsFunc(m.Replica.Applied().Group.Voting(), func(v *api.Member) bool { return v.Replica == m.Self })
+	return m.Rejoin.Phase() == rejoin.Recovering || m.Rejoin.InRaft() && votes && !m.Replica.Led()
 }
 
 func (m *Mender) take(from api.NodeID, answer *wire.Mend) {
 	m.Replica.Flush() // If Raft has taken other entries, the hole is gone.
-	switch _, holed := m.Log.Hole(); {
+	switch {
 	case answer.Lender != 0:
 		m.takeFetched(answer)
-	case !holed && m.Rejoin.Phase() == rejoin.Recovering && m.continuesLog(answer):
-		m.takeTail(entriesOf(answer))
+	case m.takesTail() && m.continuesLog(answer):
+		tail := entriesOf(answer)
+		// A leader keeps a replica's own demotion or promotion from it, so that it helps to commit nothing while it may not vote.
+		if at := slices.IndexFunc(tail, m.concernsSelf); at >= 0 && m.Rejoin.InRaft() {
+			tail = tail[:at]
+		}
+		if len(tail) > 0 {
+			m.takeTail(tail)
+		}
 	case slices.Contains(slices.Collect(m.Log.Holes), holeOf(answer)) && m.Record.Damaged():
 		mended, err := m.Log.Mend(entriesOf(answer))
 		if err != nil {
@@ -170,6 +198,12 @@ func (m *Mender) take(from api.NodeID, answer *wire.Mend) {
 			m.askFor(from, left[0])
 		}
 	}
+}
+
+// concernsSelf reports whether an entry changes this replica's place in the group.
+func (m *Mender) concernsSelf(e *raftpb.Entry) bool {
+	change := &raftpb.ConfChange{}
+	return e.GetType() == raftpb.EntryConfChange && (proto.Unmarshal(e.Data, change) != nil || change.GetNodeId() == uint64(m.Self))
 }
 
 // continuesLog reports whether an answer's entries follow on the last one of this log.

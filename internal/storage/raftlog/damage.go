@@ -180,8 +180,7 @@ func (l *Log) Holes(yield func(Hole) bool) {
 
 // Lend returns the first entries of another log's hole, as far as this log has them and about maxSize bytes allow.
 func (l *Log) Lend(h Hole, maxSize uint64) (entries []*raftpb.Entry) {
-	// This log may have lost the anchor, and fetched it again. Two logs whose holes alternate depend on that.
-	if h.AnchorTerm == 0 || max(l.anySlot(h.Anchor).term, l.fetched[h.Anchor].GetTerm()) != h.AnchorTerm {
+	if h.AnchorTerm == 0 || l.nextKnownTerm(h.Anchor) != h.AnchorTerm {
 		return nil
 	}
 	for index, size := h.First, uint64(0); index <= h.Last && size < maxSize; index++ {
@@ -192,6 +191,16 @@ func (l *Log) Lend(h Hole, maxSize uint64) (entries []*raftpb.Entry) {
 		entries, size = append(entries, e), size+uint64(l.anySlot(index).size)
 	}
 	return entries
+}
+
+// nextKnownTerm returns the term of an entry, or of the first one after it whose term is not lost. If another log has that term at the
+// lost entry, one leader has made both, and so this log had that very entry.
+// An entry that has been fetched again counts. Two logs whose holes alternate depend on that.
+func (l *Log) nextKnownTerm(index uint64) (term uint64) {
+	for end, _ := l.End(); term == 0 && index >= l.base && index <= end; index++ {
+		term = max(l.anySlot(index).term, l.fetched[index].GetTerm())
+	}
+	return term
 }
 
 func (l *Log) anyEntry(index uint64) (*raftpb.Entry, error) {

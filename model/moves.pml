@@ -1,9 +1,9 @@
 /*
  * The restart rule (internal/replication/rejoin) while a replica is moved.
  *
- * Of four replicas, NEW starts as a learner and is promoted, and then OUT is removed. A change of
- * the group counts from when it is applied, as in the library. In between the group is joint: a majority is one of the old
- * voters and of the new. Under -DPLAIN it is any three of the four. At any moment one thing befalls the group:
+ * Of four replicas, NEW starts as a learner and is promoted, and then OUT is removed, or under -DCALLED_OFF NEW itself. A change of
+ * the group counts from when it is applied, as in the library, and is followed by a seal. In between the group is joint: a majority is
+ * one of the old voters and of the new. Under -DPLAIN it is any three of the four. At any moment one thing befalls the group:
  *
  *   by default    process TWIN starts from a copy of replica 0's disk, and process 0 goes on beside it.
  *                 The copy is its first disk, or under -DANY_COPY one from any time;
@@ -25,6 +25,11 @@
 #ifndef OUT
 #define OUT 1
 #endif
+#ifdef CALLED_OFF
+#define GONE NEW
+#else
+#define GONE OUT
+#endif
 #define N         4
 #define TWIN      N
 #define NEW_ERA   3   /* the first term after a give-up */
@@ -35,14 +40,15 @@
 
 #define OPENING   0
 #define PROMOTION 1
-#define REMOVAL   2
-#define SEAL      3   /* Once it is committed, the catalog may drop OUT. */
-#define WRITE     4
+#define JOINED    2   /* the seal of the promotion */
+#define REMOVAL   3
+#define SEAL      4   /* Once it is committed, the catalog may drop GONE. */
+#define WRITE     5
 #define has(log, kind) (((log) & bit(kind)) != 0)
 
 /* A stage is how many of the two changes have been applied. */
 #define logged(log)        (has(log, PROMOTION) + has(log, REMOVAL))
-#define voters(stage)      (stage == 0 -> 15 - bit(NEW) : (stage == 1 -> 15 : 15 - bit(OUT)))
+#define voters(stage)      (stage == 0 -> 15 - bit(NEW) : (stage == 1 -> 15 : 15 - bit(GONE)))
 #define votes(p, stage)    ((voters(stage) & bit(id(p))) != 0)
 #define majorityOf(s, all) (2 * count((s) & (all)) > count(all))
 
@@ -54,8 +60,10 @@ typedef Process {
   mtype phase = normal;
   byte answered, highest, newest; byte reported[N];
   bool promoted;      /* its own log or some answer has that change unapplied */
+  bool sealed;        /* it has applied JOINED */
+  bool sawSeal;       /* some answer's sender had */
   bool removing;      /* some answer has the removal */
-  bool knowsDropped   /* its catalog no longer lists OUT, which may still answer */
+  bool knowsDropped   /* its catalog no longer lists GONE, which may still answer */
 }
 
 Process r[N + 1];
@@ -79,16 +87,16 @@ byte    later = 255; /* what all later leaders began with */
 #define joint(p)    (counted(p) == 15)
 #endif
 #ifdef NO_OLD_MAJORITY
-#define ofBoth(s)   majorityOf(s, voters(2))
+#define ofBoth(s)   majorityOf(s, 15 - bit(OUT))
 #else
-#define ofBoth(s)   (majorityOf(s, voters(0)) && majorityOf(s, voters(2)))
+#define ofBoth(s)   (majorityOf(s, voters(0)) && majorityOf(s, 15 - bit(OUT)))
 #endif
 #define backed(p)   (joint(p) -> ofBoth(r[p].backers) : majorityOf(r[p].backers, counted(p)))
 
 /* This is State.voters. */
 #define group max(self.newest, self.stage)
 #define planned (voters(group) & lost -> 15 : 0)
-#define asked ((self.knowsDropped -> voters(2) : voters(group) | bit(OUT) | planned | (self.promoted -> bit(NEW) : 0)) & ~lost & ~bit(id(me)))
+#define asked ((self.knowsDropped -> voters(2) : voters(group) | bit(GONE) | planned | (self.promoted -> bit(NEW) : 0)) & ~lost & ~bit(id(me)))
 #define target(j)    (asked & bit(j) -> self.reported[j] : 0)
 #define reaches(log) (log >= target(0) && log >= target(1) && log >= target(2) && log >= target(3))
 #ifdef NO_LEARNER_CHECK
@@ -97,10 +105,20 @@ byte    later = 255; /* what all later leaders began with */
 #define neverVoted (id(me) == NEW && group == 0 && !self.promoted && majorityOf(self.answered, voters(0)))
 #endif
 
-/* Four voters can spare an answer. If they are joint, only a voter that stays can, and only that of NEW. */
-#define MOVERS (bit(NEW) | bit(OUT))
-#define sparesMover (group == 1 && !self.removing && !lost && !(MOVERS & bit(id(me))) && \
-  (asked & ~self.answered) == bit(NEW) && !self.knowsDropped)
+/* Four voters can spare an answer. If they are joint, the two that stay are a majority, and cannot spare each other's. */
+#define MOVERS  (bit(NEW) | bit(OUT))
+#define missing (asked & ~self.answered)
+#ifdef NO_SEALED_PROMOTION
+#define isSealed true
+#else
+#define isSealed (self.sealed || self.sawSeal)
+#endif
+#ifdef NO_MOVER
+#define hasMover true
+#else
+#define hasMover ((MOVERS & (missing | bit(id(me)))) != 0)
+#endif
+#define sparesMover (group == 1 && isSealed && !self.removing && !lost && count(missing) == 1 && hasMover && !self.knowsDropped)
 #ifdef NO_ALL_ANSWERS_WHILE_JOINT
 #define enough (count(asked & ~self.answered) <= (group == 1))
 #else
@@ -138,7 +156,7 @@ inline advance() {
   fi;
   if
   :: self.phase == catchingUp && reaches(self.log) ->
-     self.phase = normal; self.answered = 0; self.newest = 0; self.promoted = false; self.removing = false; self.knowsDropped = false;
+     self.phase = normal; self.answered = 0; self.newest = 0; self.promoted = false; self.removing = false; self.sawSeal = false; self.knowsDropped = false;
      self.reported[0] = 0; self.reported[1] = 0; self.reported[2] = 0; self.reported[3] = 0
   :: else
   fi
@@ -160,6 +178,7 @@ inline hear(h) {
 }
 
 inline take(whose, itsTerm, itsLog, itsStage) {
+  self.sawSeal = self.sawSeal || itsStage > 0 && r[whose].sealed;
   self.answered = self.answered | bit(id(whose)); self.highest = max(self.highest, itsTerm);
   self.reported[id(whose)] = (votes(whose, itsStage) -> itsLog : 0);
 #ifndef NO_NEWEST_GROUP
@@ -192,8 +211,8 @@ inline meet(j) {
   :: d_step { r[j].role == candidate && heeds(me, j) && (r[j].term > self.term || r[j].term == self.term && !self.voted) &&
        r[j].log >= self.log && reaches(r[j].log) ->
        follow(me, r[j].term); self.voted = true; r[j].backers = r[j].backers | bit(id(me)) }
-  :: d_step { r[j].role == leader && heeds(me, j) && r[j].term >= self.term && (id(me) != OUT || r[j].stage < 2) ->
-       follow(me, r[j].term); self.log = r[j].log; self.stage = max(self.stage, r[j].stage);
+  :: d_step { r[j].role == leader && heeds(me, j) && r[j].term >= self.term && (id(me) != GONE || r[j].stage < 2) ->
+       follow(me, r[j].term); self.log = r[j].log; self.stage = max(self.stage, r[j].stage); self.sealed = self.sealed || r[j].sealed;
        r[j].backers = r[j].backers | bit(id(me)); advance() }
   :: d_step { asks(j) -> hear(j); take(j, r[j].term, r[j].log, r[j].stage) }
   /* It has just restarted, and has yet to apply the changes again. */
@@ -216,9 +235,10 @@ proctype process(byte me) {
        led = led | bit(self.term); later = later & self.log; follow(me, 0) }
   :: d_step { self.role == leader && !idle && backed(me) ->
        assert((self.log & ~later) == 0);       /* a write that a later leader lacks */
-       committed = committed | self.log; self.stage = logged(self.log) }
+       committed = committed | self.log; self.stage = logged(self.log); self.sealed = has(self.log, JOINED) }
   :: d_step { idle && self.stage == 0 && (self.backers & bit(NEW)) -> propose(PROMOTION) }
-  :: d_step { idle && self.stage == 1 && me != OUT -> propose(REMOVAL) }
+  :: d_step { idle && self.stage == 1 && !self.sealed -> propose(JOINED) }
+  :: d_step { idle && self.stage == 1 && self.sealed && me != GONE -> propose(REMOVAL) }
   :: d_step { idle && self.stage == 2 && !has(self.log, SEAL) -> propose(SEAL) }
   :: d_step { idle && has(self.log, SEAL) && !has(self.log, WRITE) -> propose(WRITE) }
   :: meet((me + 1) % (N + 1))
@@ -242,7 +262,7 @@ init {
   atomic { select(i : 0 .. N - 1); lost = bit(i) }
 #else
 #ifdef ANY_COPY
-  d_step { r[TWIN].term = r[0].term; r[TWIN].voted = r[0].voted; r[TWIN].log = r[0].log; r[TWIN].stage = r[0].stage }
+  d_step { r[TWIN].term = r[0].term; r[TWIN].voted = r[0].voted; r[TWIN].log = r[0].log; r[TWIN].stage = r[0].stage; r[TWIN].sealed = r[0].sealed }
 #endif
   d_step { r[TWIN].heard = true; recover(TWIN) }
 #endif

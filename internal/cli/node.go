@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"runtime/pprof"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -234,9 +232,7 @@ const maxStop = 55 * time.Second
 
 // abandonStop ends a process whose stop hangs, as a crash would, and says where it hung.
 func abandonStop(log *slog.Logger) {
-	var stacks strings.Builder
-	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // A builder cannot fail.
-	log.Error("the node has not stopped in time, and ends as it is", "after", maxStop, "goroutines", stacks.String())
+	log.Error("the node has not stopped in time, and ends as it is", "after", maxStop, "goroutines", node.Goroutines())
 	os.Exit(1)
 }
 

@@ -77,6 +77,8 @@ func restartToRepair(ctx context.Context, log *slog.Logger, err error, began tim
 		return
 	case errors.Is(err, syscall.ENOSPC):
 		log.Error("the disk has no room at all; the node starts again until it has", "error", err)
+	case errors.Is(err, node.ErrHung):
+		log.Error("the node hangs, and starts again; please report this", "restart_in", next.pause, "goroutines", node.Goroutines())
 	case reread.IsIOError(err):
 		log.Error("the disk fails a read; the node starts again, and waits for it", "error", err, "restart_in", next.pause)
 	case next.pause > 0:

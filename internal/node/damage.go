@@ -33,12 +33,12 @@ func (n *node) awaitDisk(ctx context.Context, failure error) {
 	}
 }
 
-// Repairable reports whether a new start may get past the error that stopped a node: damage, or a read that failed.
+// Repairable reports whether a new start may get past the error that stopped a node: damage, a read that failed, or a hang.
 func Repairable(err error) bool {
 	if failed, ok := errors.AsType[*fs.PathError](err); ok && reread.IsIOError(failed) {
 		return failed.Op == "read" || failed.Op == "open"
 	}
-	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt) || errors.Is(err, errStoreUnreadable)
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt) || errors.Is(err, errStoreUnreadable) || errors.Is(err, ErrHung)
 }
 
 // hostFatal returns how the host stops the node. For a loss that no other replica can mend, that says how to accept it.

@@ -19,4 +19,8 @@ Only the two that stay need each other, so that wait is needless beside a dead m
 A rule that spares that answer held in three scopes of the model. It was left out, since three voters wait in the same case. A move that is called off in that moment costs an election. The library's check of proposed changes is off, since it knows only its own way out.
 
 **Later.** A voter that stays now does without the newcomer's answer, if the group is sealed and the other two have current disks and no removal logged. That test passes, and the script `joint-group-spares-its-newcomer` has the rule.
-`moves.pml` holds with it, and breaks under `-DNO_UNAPPLIED_REMOVAL`. Our first try spared either mover, and broke the model, which has no seal after a promotion. So the wait for a dead *outgoing* voter stays.
+`moves.pml` holds with it, and breaks under `-DNO_UNAPPLIED_REMOVAL`. Our first try spared either mover, and broke the model, which has no seal after a promotion. So the wait for a dead *outgoing* voter stayed.
+
+**The outgoing voter.** The model now has that seal, and a move that is called off. With those it holds for the plain rule: of a sealed joint group, a voter does without one other's answer unless both stay.
+It holds with the old disk at a voter that stays, at the newcomer and at the one that leaves. It breaks under `-DNO_SEALED_PROMOTION`, which is how the first try had failed, and under `-DNO_MOVER`.
+`TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup` was the expected failure. In its new form it failed at 14 of the first 20 seeds without the fix. The simulation no longer excuses any wait as `NeedlessInJoint`.

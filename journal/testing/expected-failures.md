@@ -44,10 +44,9 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
-| One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands |
+| One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands. A reboot during a move. |
 | A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
-| A reboot during a move | `TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup` | A dead incoming voter |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |
 | Restores of different ages | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` | |

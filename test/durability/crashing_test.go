@@ -18,13 +18,7 @@ import (
 func TestACommandThatKeepsCrashingClosesOnlyItsReplicas(t *testing.T) {
 	l := newLab(t, 3, 100)
 	operator := dial(t, l.Addresses())
-	before := l.awaitStatus(settled).Shards
-	err := operator.Table("doomed").Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1})
-	must(t, err)
-	shards := l.awaitStatus(settled).Shards
-	doomed, table := shards[len(before)].Shard.Id, operator.Table("doomed")
-	_, err = table.Put(t.Context(), map[string]any{"id": 1})
-	must(t, err)
+	table, doomed := l.makeDoomedTable(operator)
 
 	stopLoad := l.load(10 * time.Millisecond)
 	must(t, os.WriteFile(l.failpoints, fmt.Appendf(nil, "apply@%d skip\n", doomed), 0o600))
@@ -65,15 +59,108 @@ func TestACommandThatKeepsCrashingClosesOnlyItsReplicas(t *testing.T) {
 	for i, n := range l.Nodes() {
 		l.Kill(i)
 		must(t, os.RemoveAll(filepath.Join(n.Dir, "crashes")))
-		// The lab fails any test whose nodes have panicked.
-		log, err := os.ReadFile(n.Log)
-		must(t, err)
-		const planted = "a rule of the design is broken: a test has not broken this shard"
-		must(t, os.WriteFile(n.Log, []byte(strings.ReplaceAll(string(log), "panic: "+planted, planted)), 0o600))
+		l.excusePanics(i)
 	}
 	l.restart(a, b, c)
 	l.awaitStatus(healthy)
 	var found map[string]any
-	_, err = table.Get(t.Context(), map[string]any{"id": 1}, &found)
+	_, err := table.Get(t.Context(), map[string]any{"id": 1}, &found)
 	must(t, err)
+}
+
+// The shard's code fails an assertion at each request, at whichever node leads it. Its client never gives up.
+func TestARequestThatKeepsCrashingLeadersStopsOnlyItsShard(t *testing.T) {
+	l := newLab(t, 3, 100)
+	operator := dial(t, l.Addresses())
+	table, doomed := l.makeDoomedTable(operator)
+	put := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := table.Put(ctx, map[string]any{"id": 2})
+		return err
+	}
+	must(t, os.WriteFile(l.failpoints, fmt.Appendf(nil, "serve@%d skip\n", doomed), 0o600))
+	crashes := 0
+	for calmSince := time.Now(); time.Since(calmSince) < 10*time.Second; _ = put() {
+		for i := range 3 {
+			if !l.Running(i) {
+				_ = l.Restart(i) // It may crash again at once.
+				crashes, calmSince = crashes+1, time.Now()
+			}
+		}
+		// Each node crashes twice. On a slow machine its first rest may end before the others have.
+		if crashes > 12 {
+			t.Fatal("the nodes keep crashing")
+		}
+	}
+	if crashes < 6 {
+		t.Fatalf("only %d crashes were staged", crashes)
+	}
+
+	// Once the cause has gone, the shard serves again unaided.
+	must(t, os.Remove(l.failpoints))
+	for i := range 3 {
+		if !l.Running(i) {
+			l.restart(i)
+		}
+	}
+	l.write(30)
+	l.verify()
+	for deadline := time.Now().Add(3 * time.Minute); put() != nil; {
+		if time.Now().After(deadline) {
+			t.Fatal("the shard does not serve again")
+		}
+	}
+	for i := range 3 {
+		l.Kill(i)
+		l.excusePanics(i)
+	}
+}
+
+// The leader's lane never returns from a request. Nothing supervises the nodes.
+func TestANodeThatHangsSaysWhereAndStartsAgain(t *testing.T) {
+	l := newLab(t, 3, 100)
+	table, doomed := l.makeDoomedTable(dial(t, l.Addresses()))
+	someLogHas := func(words ...string) error {
+		for _, n := range l.Nodes() {
+			log, _ := os.ReadFile(n.Log)
+			for line := range strings.Lines(string(log)) {
+				if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(line, word) }) {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("no log has %q", words)
+	}
+	must(t, os.WriteFile(l.failpoints, fmt.Appendf(nil, "serve@%d sleep 1h\n", doomed), 0o600))
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = table.Put(ctx, map[string]any{"id": 2})
+		return someLogHas("a lane has done nothing", "replica.(*term).serve")
+	})
+	must(t, os.Remove(l.failpoints))
+	eventually(t, func() error { return someLogHas("the node hangs, and starts again") })
+	l.awaitStatus(healthy)
+	l.write(30)
+	l.verify()
+}
+
+// makeDoomedTable makes a table of one shard, with one record.
+func (l *lab) makeDoomedTable(operator *client.Client) (client.Table, api.ShardID) {
+	before, table := l.awaitStatus(settled).Shards, operator.Table("doomed")
+	must(l.t, table.Create(l.t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	shard := l.awaitStatus(settled).Shards[len(before)].Shard.Id
+	_, err := table.Put(l.t.Context(), map[string]any{"id": 1})
+	must(l.t, err)
+	return table, shard
+}
+
+// excusePanics is for a node that is down. The lab fails any test whose nodes have panicked.
+func (l *lab) excusePanics(node int) {
+	path := l.Nodes()[node].Log
+	log, err := os.ReadFile(path)
+	must(l.t, err)
+	const planted = "a rule of the design is broken: a test has not broken this shard"
+	must(l.t, os.WriteFile(path, []byte(strings.ReplaceAll(string(log), "panic: "+planted, planted)), 0o600))
 }

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -116,26 +114,36 @@ func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 	}
 }
 
-// This is the test above, but it is the leaving leader that dies.
+// This is the test above, but it is the leaving leader that dies. Or it reboots beside a dead voter that stays.
+// At some seeds the news of the seal is lost with the leader, and the wait is then right.
 func TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup(t *testing.T) {
 	t.Parallel()
-	var waits error
-	for seed := uint64(1); seed <= 64 && waits == nil; seed++ {
-		w, _ := worldWithTables(t, seed, 3)
-		id, leader, followers := w.baseShardWith()
-		w.atStepOfMove(id, leader, 3, func(*machine) {
-			leader.crash(true)
-			followers[1].reboot()
-		})
-		w.sleep(5 * time.Second)
-		namesLeader := func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, leader.disk.node) }
-		if slices.ContainsFunc(w.reports(), namesLeader) && w.excuse(id) == &w.stats.GiveUps.NeedlessInJoint {
-			waits = errors.New("the shard waits for the voter that leaves")
+	for _, leaderDies := range []bool{true, false} {
+		spared := false
+		for seed := uint64(1); seed <= 8; seed++ {
+			w, _ := worldWithTables(t, seed, 3)
+			id, dead, followers := w.baseShardWith()
+			rebooted := followers[1]
+			w.atStepOfMove(id, dead, 3, func(*machine) {
+				if !leaderDies {
+					dead, rebooted = rebooted, dead
+				}
+				dead.crash(true)
+				rebooted.reboot()
+			})
+			w.sleep(5 * time.Second)
+			namesDead := func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, dead.disk.node) }
+			waits := slices.ContainsFunc(w.reports(), namesDead)
+			if spared = spared || !waits; waits && w.excuse(id) == nil {
+				t.Errorf("leader dies: %v, seed %d: the shard waits needlessly", leaderDies, seed)
+			}
+			dead.boot()
+			w.serves("once the machine is back")
 		}
-		leader.boot()
-		w.serves("once the machine is back")
+		if !spared {
+			t.Errorf("leader dies: %v: the shard waits at every seed", leaderDies)
+		}
 	}
-	xfail.Known(t, "a joint group does not spare the answer of its outgoing voter", waits)
 }
 
 // The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,

@@ -17,7 +17,7 @@ func (c *control) noteProgress() {
 	h, now := c.host, c.Now()
 	c.monitor.NoteReads(h.cfg.ReadsReturn(), now)
 	c.monitor.NoteEngineWrites(h.cfg.WritesReturn(), h.cfg.Behind() >= 1, now)
-	c.monitor.NoteLanes(!slices.ContainsFunc(h.workers, (*worker).stalled), now)
+	c.monitor.NoteLanes(!h.Stalled(), now)
 	full := false
 	for node := range c.monitor.Peers {
 		if h.cfg.LinkWait(node) > 0 {
@@ -38,6 +38,9 @@ func (c *control) excuseArrivals() {
 		}
 	}
 }
+
+// Stalled reports whether some lane has not had its tick for a second. Any goroutine may call it.
+func (h *Host) Stalled() bool { return slices.ContainsFunc(h.workers, (*worker).stalled) }
 
 func (w *worker) stalled() bool {
 	return w.host.cfg.Clock.Now()-time.Duration(w.tickedAt.Load()) > hangsAfter

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -9,7 +10,8 @@ import (
 
 type alwaysCrashing struct{ Crashes }
 
-func (alwaysCrashing) Repeated(api.ReplicaID) bool { return true }
+func (alwaysCrashing) Repeated(api.ReplicaID) bool      { return true }
+func (alwaysCrashing) Rest(api.ReplicaID) time.Duration { return 0 }
 
 // To say that it has no replica would let the others recover without its entries.
 func TestANodeSaysNothingOfAReplicaThatKeepsCrashing(t *testing.T) {

@@ -408,7 +408,7 @@ func (r *replica) campaign() {
 	if !r.normal() || r.rejoin.RecoverIfStranded() {
 		return
 	}
-	if from := max(r.set.CampaignFrom, r.promisedUntil); r.set.Lane.Now() < from {
+	if from := max(r.set.CampaignFrom, r.promisedUntil, r.restsUntil()); r.set.Lane.Now() < from {
 		r.campaignAt = from + time.Duration(r.rank())*startDelay
 		return
 	}

@@ -169,7 +169,7 @@ func (s *Set) tickReplicas() {
 	for _, r := range due {
 		if !r.closed {
 			r.pressed, r.unreported = false, true
-			r.tick()
+			r.guard(r.tick)
 		}
 		if !r.closed && !r.sleepIfIdle() {
 			s.awake = append(s.awake, r)

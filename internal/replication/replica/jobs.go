@@ -15,7 +15,7 @@ func (e env) Schedule(class cause.Class, req *shard.Request, job func(finish fun
 		case !e.resume():
 			finish()
 		case req == nil:
-			job(finish)
+			e.r.guard(func() { job(finish) })
 		default:
 			e.Charge(req, func() { job(finish) })
 		}

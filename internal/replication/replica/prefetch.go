@@ -80,7 +80,7 @@ func (p *prefetchRead) Done() {
 	s.Meter.Add(r.shard, p.req.Request, p.took)
 	if !p.req.Answered() {
 		s.Lane.Causes().Wait(p.req.Class(), cause.DiskReads, s.Lane.Now()-p.since)
-		s.Meter.Resume(r.shard, p.req, p.serve)
+		r.guard(func() { s.Meter.Resume(r.shard, p.req, p.serve) })
 	}
 }
 

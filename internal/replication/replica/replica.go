@@ -275,7 +275,7 @@ func (r *replica) after(d time.Duration, f func()) {
 	r.set.Lane.After(d, func() {
 		if !r.closed {
 			r.wake()
-			f()
+			r.guard(f)
 		}
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/usage"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/sys/warm"
@@ -54,6 +56,8 @@ type parked struct {
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
 		warm.Object(r)
+		done := false
+		defer r.noteCrash(&done)
 		r.raftParts.Fetch()
 		r.shardParts.Fetch()
 		r.wake()
@@ -72,6 +76,7 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 				r.serve(req)
 			}
 		})
+		done = true
 		return
 	}
 	view := s.View()
@@ -158,6 +163,7 @@ func (r *replica) avoided() bool {
 
 // serve passes on all but the requests that concern Raft itself.
 func (t *term) serve(req *shard.Request) {
+	invariant.Check(!failpoint.SkipAt("serve", uint32(t.r.shard)), "a test has not broken this shard")
 	t.r.countLoad(req.Request)
 	if req.GetTransact() != nil || req.GetTransactGet() != nil {
 		req.Timeline.Await(shard.AwaitsShards, t.r.set.Lane) // Each of them does its part under a request of its own.
@@ -411,13 +417,13 @@ func (e env) resumeWith(req *shard.Request, work func()) {
 }
 
 func (e env) Charge(req *shard.Request, work func()) {
-	e.r.set.Meter.Resume(e.r.shard, req, work)
+	e.r.guard(func() { e.r.set.Meter.Resume(e.r.shard, req, work) })
 }
 
 func (e env) After(d time.Duration, f func()) {
 	e.r.set.Lane.After(d, func() {
 		if e.resume() {
-			f()
+			e.r.guard(f)
 		}
 	})
 }
@@ -429,7 +435,7 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 	e.r.countLoad(req)
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.resume() {
-			done(reply)
+			e.r.guard(func() { done(reply) })
 		}
 	})
 }

@@ -23,7 +23,10 @@ func (c *calls) Progress() bool {
 	return true
 }
 
-// begin counts a call in, and returns the count to take it out oc.
+// Busy reports whether some call is under way. Any goroutine may call it.
+func (c *calls) Busy() bool { return c.open[0].Load()+c.open[1].Load() > 0 }
+
+// begin counts a call in, and returns the count to take it out of.
 func (c *calls) begin() *atomic.Int64 {
 	open := &c.open[c.round.Load()%2]
 	open.Add(1)

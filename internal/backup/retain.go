@@ -19,6 +19,9 @@ import (
 // One whose cuts are far apart asks as often for the steps of the clocks.
 const askTimeEvery = time.Minute
 
+// askStalledEvery takes its place while the cuts fall behind the time that it carries. Its last answer may then have been fast.
+const askStalledEvery = 5 * time.Second
+
 // StatusFunc asks a cluster for its status.
 type StatusFunc func(context.Context, *api.StatusRequest) (*api.StatusReply, error)
 
@@ -52,10 +55,11 @@ type agreedClock struct {
 // aheadUs returns the AheadUs of a manifest's next cut. If the cluster cannot say, no time has passed since the last.
 func (c *agreedClock) aheadUs(ctx context.Context, status StatusFunc, m *archive.Manifest, cutUs int64) int64 {
 	ahead := func() int64 {
-		return max(clustertime.Error(time.UnixMicro(cutUs), c.agreed.Add(time.Since(c.askedAt))).Microseconds(), 0)
+		return clustertime.Error(time.UnixMicro(cutUs), c.agreed.Add(time.Since(c.askedAt))).Microseconds()
 	}
 	c.missed = c.missed || clustertime.Error(time.UnixMicro(cutUs), time.UnixMicro(m.ThroughUs)) > 0
-	if c.agreed.IsZero() || (c.missed || ahead() > 0) && time.Since(c.askedAt) >= askTimeEvery {
+	since := time.Since(c.askedAt)
+	if c.agreed.IsZero() || (c.missed || ahead() > 0) && since >= askTimeEvery || ahead() < 0 && since >= askStalledEvery {
 		reply, err := status(ctx, &api.StatusRequest{})
 		if agreed, err := agreedTimeIn(reply, err); err == nil {
 			*c = agreedClock{agreed: agreed, askedAt: time.Now(), steps: reply.ClockSteps}
@@ -63,7 +67,7 @@ func (c *agreedClock) aheadUs(ctx context.Context, status StatusFunc, m *archive
 	}
 	switch {
 	case !c.agreed.IsZero():
-		return ahead()
+		return max(ahead(), 0)
 	case m.ThroughUs == 0:
 		return 0
 	}

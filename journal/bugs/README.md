@@ -166,6 +166,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
 - [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
 - [A restore to a true moment lacked writes after fast clocks](restore-at-a-true-moment-lacks-writes.md)
+- [`restore --at` lacked writes after clocks that crept, or that began fast](bug-clocks-that-creep-or-began-fast.md)
 - [`--replace` put an old backup over the primary](replace-puts-an-old-backup-over-the-primary.md)
 - [A promoted standby refused to go on with `import --changes`](promoted-standby-refuses-to-go-on-moving-in.md)
 - [A promoted standby refused all of DynamoDB's transactions](promoted-standby-refuses-new-transactions.md)

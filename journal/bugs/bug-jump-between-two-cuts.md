@@ -26,7 +26,7 @@ Clocks that were slow, were corrected, and fall back by as much again have the m
 **What no fix can cover.** If all clocks step forward and stay there, they were either slow before or are fast now. Every machine has the same readings in both histories (`TestAJumpThatIsNeverSetRightLooksLikeACorrection`, an expected failure).
 A jump that comes or goes with a power cut is known only together with the time off, so it is missed if that is over a quarter of the jump.
 
-**Still open.** A jump while the catalog has no leader is dated late, or missed if it has ended by then. Each node would have to keep its own steps.
+**Still open.** A jump while the catalog has no leader is missed if it has ended by then. Each node would have to keep its own steps. [Three more holes](bug-clocks-that-creep-or-began-fast.md) were mended later.
 
 **Tests.** `TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts`, on a real process, failed before. `TestTheCatalogKeepsAJumpThatIsSetRight` adds power cuts and restarts in the simulation,
 and `TestOnlyAStepBackThatUndoesAJumpMakesMomentsFast` has the pairing.

@@ -27,7 +27,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | An import is resumed late | `TestAnImportThatIsResumedLateGoesByItsRecords` | |
 | Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
 | Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |
-| A jump that looks like a correction | `TestAJumpThatIsNeverSetRightLooksLikeACorrection` | A jump while the catalog is down |
+| A jump that looks like a correction, or that the catalog has missed | `TestAJumpThatIsNeverSetRightLooksLikeACorrection`, `TestAJumpThatIsOverBeforeTheCatalogReturnsIsKept` | A jump with a long power cut |
 | Paging by `after`; fast uptimes | None | They cannot be told from correct runs. |
 
 ## Security

@@ -50,6 +50,23 @@ func (m *Manifest) NoteSteps(cutUs int64, steps []*api.ClockStep) {
 	}
 }
 
+// NoteCorrections is for clocks that were fast without a jump, as from the cluster's first start. After their step back, commit times
+// stand still until the true time has caught up. It takes how far the cluster's time is now behind this machine's, since
+// the step is itself the error if that is about as much, or if later steps have undone it.
+func (m *Manifest) NoteCorrections(cutUs int64, steps []*api.ClockStep, behind time.Duration) {
+	for i, back := range steps {
+		sizeMs := back.FromMs - back.ToMs
+		wrong, leftMs := behind.Milliseconds() > max(sizeMs/2, leastSlack.Milliseconds()), int64(0)
+		for j, step := range steps[i:] {
+			leftMs += step.FromMs - step.ToMs
+			wrong = wrong || j > 0 && max(leftMs, -leftMs) <= max(sizeMs/4, leastSlack.Milliseconds())
+		}
+		if span := (Span{AfterUs: back.ToMs * 1000, BeforeUs: min(back.FromMs*1000, cutUs)}); sizeMs > 0 && !wrong && m.hasMomentsIn(span) {
+			m.addFast(span)
+		}
+	}
+}
+
 // undoneBy finds the last steps that add up most nearly to what a step back undoes. It returns the time before the first of
 // them, and the highest that the clocks have shown since.
 func undoneBy(back *api.ClockStep, earlier []*api.ClockStep) (fromMs, highestMs int64, found bool) {

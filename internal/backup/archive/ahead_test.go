@@ -63,6 +63,30 @@ func TestOnlyAStepBackThatUndoesAJumpMakesMomentsFast(t *testing.T) {
 	}
 }
 
+func TestAStepBackWithoutAJumpMakesMomentsFastOnlyIfItHasSetTheClocksRight(t *testing.T) {
+	const s = 1e6
+	for name, c := range map[string]struct {
+		steps  [][2]int64 // from and to, in seconds
+		behind time.Duration
+		want   []Span
+	}{
+		"clocks that began fast":           {[][2]int64{{2600, 2000}}, 0, []Span{{2000 * s, 2600 * s}}},
+		"a power cut since":                {[][2]int64{{2600, 2000}, {3000, 3060}}, time.Minute, []Span{{2000 * s, 2600 * s}}},
+		"clocks that are slow now":         {[][2]int64{{2600, 2000}}, 10 * time.Minute, nil},
+		"clocks that are slow for a while": {[][2]int64{{2600, 2000}, {2100, 2700}}, 0, nil},
+		"a power cut alone":                {[][2]int64{{2000, 2600}}, 0, nil},
+	} {
+		m := &Manifest{Copies: []*Copy{{FromUs: 1000 * s}}}
+		var steps []*api.ClockStep
+		for _, step := range c.steps {
+			steps = append(steps, &api.ClockStep{FromMs: step[0] * 1000, ToMs: step[1] * 1000})
+		}
+		if m.NoteCorrections(5000*s, steps, c.behind); !slices.Equal(m.Fast, c.want) {
+			t.Errorf("after %s the fast spans are %v", name, m.Fast)
+		}
+	}
+}
+
 // All clocks, the backup's too, go from 2000 to 2600. In one history they were slow until then, and the moment 2620 is whole.
 // In the other they are fast from then on. The true moment 2620 is then at 3220, and a restore lacks the writes in between.
 func TestAJumpThatIsNeverSetRightLooksLikeACorrection(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -19,8 +18,6 @@ const (
 	logCeilingEvery = time.Minute
 	// logExpiringEvery takes its place where records expire, since a reboot of all machines loses whatever was not logged.
 	logExpiringEvery = 5 * time.Second
-	// keptSteps bounds the steps of the cluster's time that are logged with it.
-	keptSteps = 16
 	// maxAcceptedLead is how far the cluster's time may be ahead of the one that an operator accepts.
 	maxAcceptedLead = time.Minute
 )
@@ -70,39 +67,19 @@ func (l *leader) logCeiling(accepted bool) {
 		return
 	}
 	moved, step := time.UnixMilli(ms).Sub(time.UnixMilli(k.logged.GetMs())).Abs(), k.takeStep()
-	if !accepted && step == nil && moved < logCeilingEvery && (moved < logExpiringEvery || !slices.ContainsFunc(l.ahead.Tables(), expires)) {
+	if !accepted && step == nil && !k.hasCrept() && moved < logCeilingEvery && (moved < logExpiringEvery || !slices.ContainsFunc(l.ahead.Tables(), expires)) {
 		return
 	}
 	next := &wire.TimeCeiling{Ms: ms}
 	if version.Has(l.ahead.Format, version.ClockSteps) {
 		next.ShownMs, next.Steps = k.origin.Add(k.last.Now).UnixMilli(), k.logged.GetSteps()
+		next.CreptMs = k.logged.GetCreptMs() + k.slipped.Milliseconds()
 	}
 	if step != nil {
-		next.Steps = append(slices.Clone(next.Steps[max(len(next.Steps)-keptSteps+1, 0):]), step)
+		next.Steps = withStep(next.Steps, step)
 	}
-	k.logged = next
+	k.logged, k.slipped = next, 0
 	l.propose(&wire.CatalogChange{Ceiling: next}, nil)
-}
-
-// takeStep returns the step that the cluster's time has made since the ceiling was logged, or nil.
-//
-// A step forward shows against the ceiling, since the nodes forget the cluster's time when their clocks leap. A time for which all
-// machines were off counts as one. A step back must show in the time itself: the ceiling may fall with it, or rise by itself.
-func (k *timekeeper) takeStep() *api.ClockStep {
-	before, shown, reached := k.before, k.origin.Add(k.last.Now), time.UnixMilli(k.logged.GetShownMs())
-	if k.before = k.origin; k.logged.GetShownMs() == 0 {
-		return nil
-	}
-	expected := reached.Add(time.Duration(k.ceilingMs()-k.logged.Ms) * time.Millisecond)
-	switch {
-	case !before.IsZero() && clustertime.Error(k.origin, before) < 0:
-		return &api.ClockStep{FromMs: before.Add(k.last.Now).UnixMilli(), ToMs: shown.UnixMilli()}
-	case clustertime.Error(shown, reached) < 0: // No leader saw that, and the time may have gone on unlogged.
-		return &api.ClockStep{FromMs: reached.Add(logCeilingEvery).UnixMilli(), ToMs: shown.UnixMilli()}
-	case clustertime.Error(shown, expected) > 0:
-		return &api.ClockStep{FromMs: expected.UnixMilli(), ToMs: shown.UnixMilli()}
-	}
-	return nil
 }
 
 func (l *leader) cannotAcceptTime(req *api.AlterRequest) *api.Error {

@@ -46,6 +46,11 @@ type timekeeper struct {
 	logged *wire.TimeCeiling
 	// before is the origin of the cluster's time before the last vote, or zero if nobody knew it.
 	before time.Time
+	// slipped is what small steps have added to the logged creep, and watchedMs is the ceiling at this leader's last look for steps.
+	slipped   time.Duration
+	watchedMs int64
+	// carried says that the leader's own clocks have made no leap since that look.
+	carried bool
 }
 
 // reading is what a node's last heartbeat said of the time. It has nothing but `at` if that may have been long on its way.
@@ -63,7 +68,7 @@ func (r reading) origin() time.Time { return r.wall.Add(-r.at) }
 func (k *timekeeper) now() time.Duration {
 	at := clustertime.At(k.own)
 	if k.readings == nil || at.LeaptSince(k.last) {
-		*k = timekeeper{own: k.own, clocks: k.clocks, logged: k.logged, since: at.Now, readings: map[api.NodeID]reading{}}
+		*k = timekeeper{own: k.own, clocks: k.clocks, logged: k.logged, watchedMs: k.watchedMs, since: at.Now, readings: map[api.NodeID]reading{}}
 	}
 	k.last = at
 	return at.Now

@@ -90,6 +90,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	scrape(out).tableWaits(usage.SumWaits(c.Meters, c.Host.View()))
 	scrape(out).shards(c.Host.View(), led)
 	scrape(out).causes(c.Host.Causes())
+	scrape(out).shortcuts()
 	if c.Clients != nil {
 		connections, bytes := c.Clients()
 		scrape(out).gauge("client_connections", "Connections on which a client has authenticated.", float64(connections), nil)

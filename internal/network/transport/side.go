@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // Two nodes begin with one main link, which the first lane reads at both ends, and by which all lanes send. A lane that
@@ -61,6 +62,7 @@ func (p *peer) sideOf(lane int) int { return lane * p.t.links(p.lanes.Load()) / 
 // workingSide returns the side link by which a lane should send, or nil.
 func (p *peer) workingSide(lane int) *sideLink {
 	if link := p.sides[p.sideOf(lane)].current.Load(); link != nil && link.watch.owedFor() < p.t.sideSilence {
+		shortcut.Took(shortcut.SideLink)
 		return link
 	}
 	return nil

@@ -3,6 +3,8 @@ package host
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // After a start a damaged segment is kept for this long, since another node may lack the entries that it still has.
@@ -19,6 +21,7 @@ func (c *control) compact() {
 	// deepens level 0, and the log would meanwhile outgrow its spare files. So one flush serves both.
 	if !excess && cfg.FlushIsNear != nil && cfg.FlushIsNear() {
 		segment, excess = cfg.Logs.NearExcess()
+		shortcut.TookIf(excess && !c.compacting, shortcut.SharedFlush)
 	}
 	if !excess && c.Now() > keepDamagedFor && c.host.Stats().Damaged == 0 {
 		segment, excess = cfg.Logs.DamagedSegment()

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -164,6 +165,7 @@ func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 	switch lane := h.control.lane; {
 	case failpoint.Skip("detour"), !h.links.Receive(from, d):
 	case d.Kind == wire.Detour_FRAME:
+		shortcut.Took(shortcut.Detour)
 		return h.Receive(d.Path[0], d.Frame)
 	case lane.Backlog() <= maxBacklog:
 		lane.Post(func() { h.control.receiveDetour(d) })

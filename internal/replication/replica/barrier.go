@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -94,6 +95,7 @@ func (t *term) startRound() {
 	}
 	for _, v := range r.voters() {
 		if v.Replica == spared {
+			shortcut.Took(shortcut.SparedRound)
 			t.thrift.spared = v
 		} else if v.Replica != r.id {
 			t.sendRound(v.Node, v.Replica)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // A node leads so many shards that each seldom has two writes to batch. But every entry on its own costs two
@@ -98,6 +99,7 @@ func (s *Set) releaseOnTime() {
 	s.timerSet = false
 	if len(s.group) > 0 {
 		s.releaseGroup()
+		shortcut.Took(shortcut.GroupCommit)
 		s.Logs.ExpectOthers()
 		if s.Lane.Load() >= spareLoad {
 			s.Logs.NoteBusy()

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -35,6 +36,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if read == nil {
 		return false
 	}
+	shortcut.Took(shortcut.Prefetch)
 	class, p := cause.Write, &prefetchRead{replica: r, req: req, read: read, reads: r.space.Prefetch(), since: s.Lane.Now()}
 	if req.Priority() == wire.Urgent {
 		class = cause.Lookup

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -52,6 +53,7 @@ func (t *term) UnderProviso(req *shard.Request, answer func()) bool {
 		return false
 	}
 	r.set.Counters.Provisos.Add(1)
+	shortcut.Took(shortcut.Proviso)
 	req.Proviso, p.answering = p.message, true
 	defer func() { p.answering = false }()
 	answer()

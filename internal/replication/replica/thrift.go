@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
 	"github.com/ledgerline/ledgerline/internal/replication/fastpath"
 	"github.com/ledgerline/ledgerline/internal/replication/leadership"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // A leader of three voters needs an answer from only one follower, which is its second. So a busy leader is thrifty with the third:
@@ -204,6 +205,7 @@ func (t *term) sendLast(bytes int) {
 	}
 	for _, f := range r.raft.Followers() {
 		if f.ID == third || th.held > 0 && f.ID == th.heldFrom.ID {
+			shortcut.Took(shortcut.HeldEntry)
 			th.held, th.heldBytes, th.heldFrom = th.held+1, th.heldBytes+bytes, f
 		} else {
 			t.sendEntries(f, 1)

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -144,6 +145,7 @@ func (w *write) leavesPlainRecord() bool {
 // readProposed is readInto for the record as a write that has been proposed will leave it.
 func (l *leader) readProposed(stored *wire.Stored, w *write) (unpatched []byte) {
 	failpoint.Hit("write-follows")
+	shortcut.Took(shortcut.Pipelining)
 	c := w.commit
 	w.foreseenAt = l.state.Lsn + l.forecast.distance(w.ticket)
 	if c.Op == wire.Commit_DELETE {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -94,6 +95,7 @@ func mayEndMark(e *wire.Mutation) bool {
 
 // gather takes a feed that has nothing but mutations.
 func (ps *pusher) gather(f *feed, feed *wire.Feed) {
+	shortcut.Took(shortcut.GatheredPush)
 	if len(f.gathered) == 0 {
 		ps.outgoing.gathering = append(ps.outgoing.gathering, f)
 	}

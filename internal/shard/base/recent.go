@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 const (
@@ -30,6 +31,7 @@ func markOf(request []byte) uint64 {
 
 func (r *recent) add(request []byte) {
 	if n := len(r.marks); n >= maxRecentIfBusy || n >= maxRecent && millisOf(request)-r.millisAt(maxRecent/4) > minRecentMillis {
+		shortcut.Took(shortcut.TrimmedRecent)
 		r.after = max(r.after, r.millisAt(maxRecent/4))
 		r.marks = slices.Delete(r.marks, 0, maxRecent/4)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -86,6 +87,7 @@ func (st *standingMarks) handOnMarks(w *write) {
 	for _, e := range w.commit.Mutations {
 		e.MarkStands = true
 	}
+	shortcut.Took(shortcut.StandingMark)
 	w.standing, next.standing = nil, s
 }
 

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 )
 
 // A syncer that goes from one sync to the next takes a CPU from a loop several times in each, and on a busy node
@@ -14,6 +16,8 @@ const (
 	busySyncGap = time.Millisecond
 	// A busy lane says so with each group, and is believed for longer than it takes until the next.
 	busyFor = 10 * time.Millisecond
+	// A test that skips prompt syncs gets this gap, which is longer than even a slow disk's sync.
+	forcedSyncGap = 20 * time.Millisecond
 )
 
 type spacing struct {
@@ -27,6 +31,9 @@ func (w *Writer) NoteBusy() { w.store.spacing.busy.Store(true) }
 
 // wait returns how long the next sync is put off.
 func (p *spacing) wait(now time.Time) time.Duration {
+	if failpoint.Skip("prompt-sync") {
+		return max(forcedSyncGap-now.Sub(p.lastSync), 0)
+	}
 	if p.busy.Swap(false) {
 		p.busyAt = now
 	}

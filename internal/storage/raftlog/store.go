@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/sys/spin"
 )
 
@@ -267,6 +268,7 @@ func (s *Store) linger() {
 		sched.Nap(lingerFor)
 	}
 	if wait := s.spacing.wait(time.Now()); wait > 0 {
+		shortcut.Took(shortcut.SpacedSync)
 		sched.Nap(wait)
 	}
 	s.spacing.lastSync = time.Now()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -118,6 +119,7 @@ func (sp *summarizedSpan) take(source api.ShardID, summary *wire.Summaries) {
 }
 
 func (a *Aggregator) sendRound(term shard.Term) {
+	shortcut.Took(shortcut.Aggregator)
 	r := a.round
 	a.round = nil
 	left, timeout := len(r.sources), sourceTimeout

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -165,6 +166,7 @@ func (in *Ingester) extendLeases() {
 			case e.span == nil && isUnextended(e.sources[0]):
 				p.grantedAfter = catalogVersion{}
 			case sent.Monotonic > p.granted.Monotonic:
+				shortcut.Took(shortcut.ExtendedLease)
 				p.granted, in.overallOutdated = sent, true
 				if sent.Monotonic-p.current.Monotonic >= sourceStalledAfter {
 					in.extending.stalledUntil = sent.Monotonic + wire.SourceLeaseTime

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -115,6 +116,7 @@ func (in *Ingester) takeSummaries(sp *span, round asked, all *wire.Summaries) {
 		case summary.Epoch != m.epoch || summary.Since > m.through || lastChanges[i] > summary.Through:
 			s.stir()
 		case sp.isQuiet[i] && lastChanges[i] <= m.through:
+			shortcut.Took(shortcut.Summary)
 			m.through, in.advanced = summary.Through, in.advanced || summary.Through > m.through
 		default:
 			s.stir()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // Refreshes keep a shard ready for a query at any moment, and each costs its source a barrier. So a shard that nobody
@@ -106,6 +107,7 @@ func (in *Ingester) tickRest(now time.Duration) {
 	if slices.ContainsFunc(in.sources, (*source).unsettled) {
 		in.saveAt = now // The sources cannot trim their logs until they have heard of the last checkpoints.
 	} else if lag := in.Lag(); lag < freshness.Lag(HealthyLag) {
+		shortcut.Took(shortcut.Rest)
 		r.resting, r.lag = true, lag
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/index/topn"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -124,6 +125,7 @@ func (in *Ingester) scanVisible(lo, hi []byte, descending bool, visit func(state
 		compare = func(a, b []byte) int { return bytes.Compare(b, a) }
 	}
 	unapplied := in.unapplied(lo, hi, compare)
+	shortcut.TookIf(!unapplied.empty(), shortcut.UnappliedRows)
 	going := true
 	visitUnapplied := func() {
 		change := unapplied.take()

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // Every claim, and every login with an unknown address, asks for a unique value that has no entry. No cache has that
@@ -38,7 +39,9 @@ type presence struct {
 
 // surelyVacant reports whether the filter shows that a value has no entry.
 func (p *presence) surelyVacant(value []byte) bool {
-	return p.complete && !p.filter.mayHave(xxhash.Sum64(value))
+	vacant := p.complete && !p.filter.mayHave(xxhash.Sum64(value))
+	shortcut.TookIf(vacant, shortcut.VacantValue)
+	return vacant
 }
 
 func (s *State) notePresent(value []byte) {

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -102,6 +103,7 @@ func (c *Cache) Forget() {
 func (c *Cache) grow(bytes int) {
 	c.youngBytes += bytes
 	if c.youngBytes > c.limit.Bytes()/2 {
+		shortcut.TookIf(len(c.old) > 0, shortcut.EvictedPages)
 		c.old = c.young
 		c.young = map[string]*ends{}
 		c.youngBytes = 0
@@ -155,6 +157,7 @@ func (c *Cache) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry) bool
 		return
 	}
 	from, to := t.rowsWithin(p.Value, lo, hi)
+	shortcut.TookIf(from < to, shortcut.CachedPage)
 	warm.Slice(t.rows)
 	for i := to - 1; i >= max(from, to-1-p.Limit); i-- {
 		warm.Slice(t.data[t.rows[i].at:t.rows[i].end])

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -163,6 +164,7 @@ func (c *Claims) propose(req *shard.Request, claim *wire.Intent) {
 	unlogged := c.unlogged[value]
 	early := c.permits.allows(req.From.Shard, claim) && vacant && unlogged.count == 0
 	if unlogged.count++; early {
+		shortcut.Took(shortcut.EarlyGrant)
 		unlogged.granted = bytes.Clone(claim.Key)
 	}
 	c.unlogged[value] = unlogged

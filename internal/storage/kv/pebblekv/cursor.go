@@ -1,6 +1,10 @@
 package pebblekv
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
+)
 
 // A cursor goes through the committed keys in a range, one way. It seeks past the space's holes.
 type cursor struct {
@@ -82,6 +86,7 @@ func (c *cursor) nextStretch() {
 	}
 	skipped, ok := c.holes.first(r, c.reverse)
 	c.holeBehind, c.holeAhead = c.holeAhead, ok
+	shortcut.TookIf(ok, shortcut.Hole)
 	switch {
 	case !ok:
 	case c.reverse:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/resident"
+	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // Pebble's Get takes it that a key exists, and so does not look at the Bloom filters of the last level. Each insert
@@ -41,6 +42,7 @@ func (v *view) get(key []byte, a *attempt) (value []byte) {
 		}
 	}
 	if value, err := v.engine.resident.Get(key, v.listing, a.source()); !errors.Is(err, resident.ErrNotResident) {
+		shortcut.Took(shortcut.ResidentGet)
 		v.engine.mustRead(err)
 		return value
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // Reshard starts to change the table's number of shards, and returns at once. The table serves meanwhile, and
-// tokens, cursors and request ids stay good. The cluster never merges shards below this number by itself.
+// tokens, request ids and cursors stay good, but for the cursors of a local index whose rows move.
+// The cluster never merges shards below this number by itself.
 func (t Table) Reshard(ctx context.Context, shards int) error { return t.reshard(ctx, "", shards) }
 
 // Reshard is [Table.Reshard] for an index, which is built anew beside the one that serves.

@@ -15,7 +15,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The catalog has no leader. Reads and writes go on, but nothing is repaired.
+          summary: The catalog has no leader. Shards that have a leader go on, but nothing is repaired.
           runbook: Shards without a leader
 
       - alert: LedgerlineRequestsFailing
@@ -45,7 +45,7 @@ groups:
         expr: max_over_time(ledgerline_disk_full[2m]) == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is out of disk space, so writes to its shards are refused."
+          summary: "{{ $labels.instance }} is out of disk space, so its shards refuse writes unless they have a majority without it."
           runbook: A full disk
 
       - alert: LedgerlineDiskFilling

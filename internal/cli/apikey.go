@@ -27,8 +27,9 @@ func createAPIKeyCommand() *cobra.Command {
 learns nothing of the tables that it has no right on. The table * stands for
 every table and for the cluster itself: *:read also shows status and the console,
 and *:admin manages nodes and API keys. *:metrics scrapes /metrics, and nothing else.
-*:status shows status and the console, but no record. Add :no-scans or :no-feeds to a
-read or write grant, so that a stolen key cannot copy the table.
+*:status shows status and the console, but no record. Add both :no-scans and :no-feeds to a
+read or write grant, so that a stolen key cannot copy the table at once. It can still
+get any record, and page through any value of an index.
 
 The secret is shown only this once. Nodes ask for keys only if they run with --certs.`,
 		Example: "  ledgerline api-key create shop orders:write accounts:write --expires 90d\n  ledgerline api-key create prometheus '*:metrics'",

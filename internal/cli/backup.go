@@ -25,7 +25,7 @@ func backupCommand() *cobra.Command {
 		Short: "Back up every table, as of one moment or continuously",
 		Long: `Copies the definitions and records of all tables while they serve, and exits once the backup
 has every write that was acknowledged before it began. Run again after a crash, it goes on.
-With --follow it then keeps adding changes, and "restore --at" reaches any moment since.`,
+With --follow it then keeps adding changes, and "restore --at" reaches any moment since, but for those around a power cut.`,
 		Example: `  ledgerline backup --to /backups/monday
   ledgerline backup --to s3://backups/shop --follow --retain 168h
   ledgerline backup verify --from /backups/monday`,

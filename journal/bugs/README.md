@@ -495,6 +495,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [One flipped bit in `log.end` stopped a node whose log was whole](bug-one-bad-sector-of-the-end-file.md)
 - [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
 - [A rotation of `*.log` on all machines stopped the cluster for good](bug-emptied-logs.md)
+- [Obsolete tables could pile up until the disk was full](bug-obsolete-tables-pile-up.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
 - [A copy that was started twice shut out its paused original](bug-copy-started-twice.md)

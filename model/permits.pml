@@ -1,5 +1,6 @@
 /*
- * A claim is granted before it is logged (index/unique/permits.go and base/permits.go).
+ * A claim is granted before it is logged, as 0.2.0 did, and the next leader recovers it (index/unique/permits.go).
+ * A leader of a later release takes only those steps of the second leader that need no permit of its own.
  *
  * Two records, on two sources, want one value. The index shard has two leaders in turn, and the first goes on after it has
  * been replaced, but can log nothing more. Questions, claims and grants may arrive at any later time.

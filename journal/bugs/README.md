@@ -107,6 +107,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Overlapping unique lists deadlocked](bug-unique-lists-deadlock.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
 - [`index verify` denied that a local index exists](bug-verify-denies-a-local-index.md)
+- [Permits for early grants stalled a unique index](bug-permits-stall-a-unique-index.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
 - [A replica that had missed a whole build stopped all sign-ups](bug-replica-that-missed-a-build.md)
 - [A shared unique value went unnoticed, and logged in one of its owners](bug-busy-duplicate.md)

@@ -1,5 +1,7 @@
 # A sign-up in one commit's time
 
+**The permits were withdrawn after 0.2.0,** because [they stalled unique indexes](../bugs/bug-permits-stall-a-unique-index.md).
+
 **The problem.** A sign-up takes two commits in a row, the claim's and the record's. An unsafe trial, which granted claims from the index leader's memory, took the sign-ups' usual p99
 from 14 ms to 9.2 at a heavy load. At a light load it added nothing to [early refusals](early-refusals.md): 5.0 against 4.7.
 

@@ -57,7 +57,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A unique rebuild waits for a record | `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` | |
 | A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction`* | The wait of feeds |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
-| Two failures hold up a busy unique index | `TestASourceThatHasJustFallenSilentHoldsUpNoNewLeader` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | All logs are emptied at once | `TestNodesGoOnAfterAllTheirLogsAreEmptied` | |

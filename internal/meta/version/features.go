@@ -89,8 +89,6 @@ const (
 	Attestations Feature = Format6
 	// CountedEntrants has a change say whether its record enters a value, so that a total can be counted amid writes.
 	CountedEntrants Feature = Format6
-	// EarlyGrants lets an index shard grant a claim before it has logged that.
-	EarlyGrants Feature = Format6
 	// EngineReports has a heartbeat say that the storage engine is behind.
 	EngineReports Feature = Format6
 	// ErasInBackups tells a backup how many eras each shard has had.

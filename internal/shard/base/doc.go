@@ -45,7 +45,7 @@
 //	bounds.go        how much that may be, and what its caller is charged
 //	spreads.go       choosing among the buckets of a hot value
 //	intents.go       its claims and marks
-//	permits.go       letting an index shard grant claims before it has logged them
+//	permits.go       ending the permits that 0.2.0 has issued
 //	pipeline.go      working a write out on the proposed ones before it
 //	standing.go      sharing leave marks among those
 //	slots.go         using a write's memory again

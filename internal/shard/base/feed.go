@@ -53,10 +53,6 @@ type feed struct {
 	heardWidths uint32
 	// epoch is the last that it has joined, and listedIn the one that has it among its changed feeds. Either may be nil.
 	epoch, listedIn *summaryEpoch
-	// permit is the last that it has been issued, or 0 (permits.go).
-	permit uint64
-	// knowsOfLag says that it has been told of a voter that lags, since it last got a permit.
-	knowsOfLag bool
 	lease
 	gathering
 	hiddenEntries

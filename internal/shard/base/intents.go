@@ -74,16 +74,8 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		count++
 	}
 	var refusal *api.Error
-	left, permit := count, l.permitFor(w)
+	left := count
 	answered := func(reply *wire.Reply) {
-		if reply.Early {
-			f := l.feeder.feeds[w.claims[0].Shard]
-			if w.claimsAgain = f == nil || f.permit != permit; w.claimsAgain { // Its successor may have asked meanwhile.
-				l.claim(w, done)
-				return
-			}
-			w.grantedEarlyBy = f
-		}
 		if reply.Error == nil {
 			failpoint.Hit("claim-granted")
 			if capture := w.commit.Capture; capture != nil {
@@ -107,7 +99,7 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		w.intend(claim)
 		failpoint.Hit("claim-sending")
 		req := l.intentFor(claim, w, false)
-		req.GetIntent().Several, req.GetIntent().Permit = several, permit
+		req.GetIntent().Several = several
 		l.term.Call(claim.Shard, req, timeout, answered)
 	}
 }
@@ -150,7 +142,6 @@ func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Re
 // that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are
 // prepared.
 func (l *leader) awaitIntents(req *shard.Request) {
-	l.endPermit(req.From.Shard)
 	isTheirs := func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }
 	var branches []*branch
 	for g := range l.locks.All() {

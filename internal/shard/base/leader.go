@@ -158,7 +158,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
 	case *wire.Request_Permit:
-		l.term.Barrier(req, func() { l.issuePermit(req) })
+		l.term.Barrier(req, func() { l.endPermits(req) })
 	case *wire.Request_ListPending:
 		l.listAttempts(req)
 	case *wire.Request_Aggregate:
@@ -204,7 +204,6 @@ func (l *leader) Tick() {
 	l.invalidator.callForOverdue(now)
 	l.lessor.logLapses(now)
 	l.wakes.tick(now)
-	l.warnOfLag()
 	l.expireIdempotencyRecords(now)
 	l.purger.tick(now)
 	l.expirer.Tick()

@@ -29,8 +29,6 @@ type Shard struct {
 	ID api.ShardID
 	// View, if set, is what the shard sees instead of the newest catalog.
 	View *topology.View
-	// VoterLags says that one of its voters is down or far behind.
-	VoterLags bool
 	// FollowersDown says that its leader has noticed the loss of both.
 	FollowersDown bool
 	// Suspended is how much further its wall clock has run than its monotonic one.
@@ -99,6 +97,11 @@ func (sh *Shard) append(apply func(shard.Machine) any) (result any) {
 		result = apply(sh.leader.replica)
 	}
 	return result
+}
+
+// Commit logs a command that no leader of this release would propose.
+func (sh *Shard) Commit(command []byte) {
+	sh.append(func(m shard.Machine) any { return m.Apply(command) })
 }
 
 // Elect starts a new term on another replica. A leader that has not crashed is
@@ -455,8 +458,6 @@ func (t *term) Number() api.Term { return t.number }
 func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
 
 func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
-
-func (t *term) VotersKeepUp() bool { return !t.VoterLags }
 
 func (t *term) MissesMajority() bool { return t.FollowersDown }
 

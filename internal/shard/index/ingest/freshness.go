@@ -97,12 +97,6 @@ func (in *Ingester) provenForAll() *proven {
 // Lag returns how far behind the visible entries may be. The source that has gone longest without a proof decides.
 func (in *Ingester) Lag() freshness.Lag { return in.provenForAll().current.Age(freshness.Now(in.term)) }
 
-// Keeps reports whether the visible entries are less than some time behind a source.
-func (in *Ingester) Keeps(source api.ShardID, within time.Duration) bool {
-	s := in.sourceAt(source)
-	return s != nil && s.seal == nil && s.proof().current.Age(freshness.Now(in.term)) < freshness.Lag(within)
-}
-
 func (in *Ingester) usesLeases() bool { return !in.state.Index.Definition.CheckOnRead }
 
 // Warm reports whether the lag is healthy, and no row would be checked for want of a lease.

@@ -166,11 +166,6 @@ func (s *Server) lookUpAsLeader(req *shard.Request, p plan, timed bool) {
 	if s.DelaysDenial != nil && s.DelaysDenial(req, func() { s.lookUp(req, p) }) {
 		return
 	}
-	if s.Granted != nil {
-		if h, found := s.Granted(p.Value); found {
-			holders = append(holders, h)
-		}
-	}
 	if len(holders) == 0 {
 		s.replyWithOwner(req, p, nil, 0)
 		return

@@ -106,9 +106,7 @@ type Server struct {
 	env   shard.Replica
 	// MayLack, unless nil, says of which unique values an unconfirmed shard may lack a holder. Otherwise that is all.
 	MayLack func(value []byte) bool
-	// A leader that takes claims sets these too. Granted returns a holder that the state has yet to get. DelaysDenial reports whether
-	// an earlier leader's grants may be missing, and then calls again once they are not.
-	Granted      func(value []byte) (_ state.Holder, found bool)
+	// DelaysDenial, unless nil, reports whether an earlier leader's grants may be missing, and then calls again once they are not.
 	DelaysDenial func(req *shard.Request, again func()) bool
 	// These are nil on a follower.
 	term     shard.Term

@@ -81,13 +81,7 @@ func (m *Machine) suspectTransfers() {
 // Suspicions returns how many such entries and eras have come that no walk over the entries has cleared.
 func (s *State) Suspicions() uint64 { return s.saved.Suspicions }
 
-// Decided reports whether an attempt is below its source's resolved watermark, or its shard is no longer a source.
-func (s *State) Decided(source api.ShardID, attempt *wire.Attempt) bool {
-	position, isSource := s.Source(source)
-	return !isSource || attempt.Before(s.resolved(position))
-}
-
-// Permitted lists the sources whose claims a leader may have granted without logging them (unique/permits.go).
+// Permitted lists the sources whose claims a leader of 0.2.0 may have granted without logging them (unique/permits.go).
 func (s *State) Permitted() []api.ShardID { return s.saved.Permitted }
 
 func (m *Machine) unpermit(source api.ShardID) {

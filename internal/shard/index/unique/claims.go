@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
-	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -43,8 +42,6 @@ type Ingest interface {
 	CatchUpWith(source api.ShardID, done func())
 	// CatchUpTo is like CatchUpWith, but awaits only the changes up to an LSN.
 	CatchUpTo(source api.ShardID, lsn api.LSN, done func())
-	// Keeps reports whether the entries are less than some time behind a source.
-	Keeps(source api.ShardID, within time.Duration) bool
 	// Proposing reports whether a mutation of a value has been proposed and not yet applied.
 	Proposing(value []byte) bool
 }
@@ -57,16 +54,10 @@ type Claims struct {
 	ingest  Ingest
 	witness *Witness
 	permits *Permits
-	// unlogged has, by value, the claims that have been proposed and not yet applied.
-	unlogged map[string]unloggedClaims
+	// unlogged counts the claims that have been proposed and not yet applied.
+	unlogged int
 	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
 	waiting map[string][]*waiter
-}
-
-type unloggedClaims struct {
-	count int
-	// granted is the key of the one that has been granted early, or nil. That is the first.
-	granted []byte
 }
 
 type waiter struct {
@@ -76,10 +67,7 @@ type waiter struct {
 
 // NewClaims makes the Claims of a term.
 func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest Ingest, witness *Witness, permits *Permits) *Claims {
-	return &Claims{
-		state: s, env: env, log: log, ingest: ingest, witness: witness, permits: permits,
-		unlogged: map[string]unloggedClaims{}, waiting: map[string][]*waiter{},
-	}
+	return &Claims{state: s, env: env, log: log, ingest: ingest, witness: witness, permits: permits, waiting: map[string][]*waiter{}}
 }
 
 // Place answers a source's claim.
@@ -91,7 +79,7 @@ func (c *Claims) place(req *shard.Request, claim *wire.Intent, pausesLeft int) {
 	case c.state.RetiredAsRedundant():
 		// It answers no more lookups, so it need not know the holders. Nor could it judge a rival, once that one's source has let the build go.
 		req.Reply(&wire.Reply{})
-	case c.state.Claims()+len(c.unlogged) >= state.MaxIntents:
+	case c.state.Claims()+c.unlogged >= state.MaxIntents:
 		req.Fail(c.state.TooManyIntents(c.env))
 	case c.refusesAll() && (c.state.Redundant(c.env.View()) || c.isOnlyLeaving()):
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
@@ -103,9 +91,9 @@ func (c *Claims) place(req *shard.Request, claim *wire.Intent, pausesLeft int) {
 		// The claim must not wait, for the shard's confirmation may be waiting for the end of its attempt.
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the machines of unique index %q have rebooted, and it has yet to catch up with every shard of its table", c.state.Index.Name))
 	case c.permits.Delays(req, func() { c.Place(req, claim) }):
-	case len(c.rivals(claim)) > 0:
+	case len(c.state.Rivals(claim)) > 0:
 		// A rival may have let the value go, or may never have committed, and only its shard knows.
-		rivals := c.rivals(claim)
+		rivals := c.state.Rivals(claim)
 		c.ingest.CatchUpUnlogged(req, rivals, func() { c.judge(req, claim, rivals) })
 	default:
 		c.propose(req, claim)
@@ -142,36 +130,11 @@ func (c *Claims) refusesAll() bool {
 	return !c.state.Validated() || x.GetState() != api.Index_READY && !retiringAlone
 }
 
-// Granted returns the holder of a value whose claim has been granted and is not yet applied, if there is one.
-func (c *Claims) Granted(value []byte) (_ state.Holder, found bool) {
-	key := c.unlogged[string(value)].granted
-	return state.Holder{Entry: state.Entry{Key: key, RecordAt: len(value)}, Claim: true}, key != nil
-}
-
-func (c *Claims) rivals(claim *wire.Intent) []state.Holder {
-	rivals := c.state.Rivals(claim)
-	if h, found := c.Granted(valueOf(claim)); found && !bytes.Equal(h.Key, claim.Key) {
-		return append(rivals, h)
-	}
-	return rivals
-}
-
-// propose takes a claim that has no rival. If nothing is on its way that could give it one, a permit lets it be granted at once.
-// It is logged all the same, with the next group.
+// propose takes a claim that has no rival.
 func (c *Claims) propose(req *shard.Request, claim *wire.Intent) {
-	value, vacant := string(valueOf(claim)), c.vacant(valueOf(claim))
-	unlogged := c.unlogged[value]
-	early := c.permits.allows(req.From.Shard, claim) && vacant && unlogged.count == 0
-	if unlogged.count++; early {
-		unlogged.granted = bytes.Clone(claim.Key)
-	}
-	c.unlogged[value] = unlogged
-	c.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Intent: claim, Vacant: vacant}, func(result any) {
-		if count := c.unlogged[value].count - 1; count > 0 {
-			c.unlogged[value] = unloggedClaims{count: count}
-		} else {
-			delete(c.unlogged, value)
-		}
+	c.unlogged++
+	c.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Intent: claim, Vacant: c.vacant(valueOf(claim))}, func(result any) {
+		c.unlogged--
 		switch result.(state.Verdict) {
 		case state.Granted:
 			failpoint.Hit("intent-placed")
@@ -179,15 +142,10 @@ func (c *Claims) propose(req *shard.Request, claim *wire.Intent) {
 		case state.Stale:
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the attempt has already been decided"))
 		case state.Blocked:
-			invariant.Check(!early, "a claim that was granted early meets no rival in the log")
 			c.Place(req, claim)
 		}
 	})
-	if !early {
-		c.log.Hurry()
-		return
-	}
-	req.Reply(&wire.Reply{ReleasedUs: c.state.Released(), Early: true})
+	c.log.Hurry()
 }
 
 // vacant reports whether a claim that is proposed now will find no entry for its value, which spares every follower
@@ -203,7 +161,7 @@ func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.
 	if req.Answered() {
 		return
 	}
-	rivals := c.rivals(claim)
+	rivals := c.state.Rivals(claim)
 	for _, h := range rivals {
 		known := slices.ContainsFunc(caughtUp, func(b state.Holder) bool { return bytes.Equal(b.Key, h.Key) })
 		if known && !bytes.Equal(h.Key, claim.Giver) && c.ingest.HasEntry(h) {

@@ -378,6 +378,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A partner's restart forgot a planned stop](bug-restart-forgets-a-planned-stop.md)
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
 - [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)
+- [Sign-ups waited for a stalled shard whose change log lacked their values](bug-trimmed-changes-stop-sign-ups.md)
 - [Updates before a power cut stop all sign-ups](bug-updates-before-a-power-cut-stop-sign-ups.md)
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
 - [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)

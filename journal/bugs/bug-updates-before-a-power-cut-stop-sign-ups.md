@@ -23,4 +23,4 @@ Reading the whole change log in one answer was rejected: up to 256 MiB would hol
 **Other seeds.** With `-shift` 17 and 46, of 0 to 47, the first of those stories ends with "a new value is refused". There the 20 large writes took about 2 s, so a busy log's trim
 came before the power cut: both survivors had trimmed through LSN 5 or 21, and the index's snapshots had checkpoint 0. All three of the index's replicas had then lost what they had
 confirmed, and nobody has those changes. [Waiting is right there](../recovery/dark-machines.md), as it is for the sign-up that is a minute old in `TestSignUpsGoOnBesideAStalledShardAndTakeNoneOfItsValues`.
-So those seeds stage another case than the test means. It is unchanged.
+So those seeds stage another case than the test means. That was wrong, and [is mended since](bug-trimmed-changes-stop-sign-ups.md).

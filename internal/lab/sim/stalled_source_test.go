@@ -143,7 +143,7 @@ func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration)
 		if w.stallByPowerCut(); w.signsUp(w.second, "ada") {
 			w.fail("a value of the stalled shard was taken again, %v after its sign-up", age)
 		}
-		if age < time.Minute && !w.signsUp(w.second, "bob") {
+		if !w.signsUp(w.second, "bob") {
 			w.fail("a new value is refused, %v after the first sign-up", age)
 		}
 	}
@@ -221,8 +221,15 @@ func TestSignUpsGoOnBesideAnUndecidedTransactionAndTakeNoneOfItsValues(t *testin
 }
 
 // Megabytes of another index's entries come between the unique index's checkpoint and the sign-up that it forgets.
+// A late client leaves time for a trim, after which the parts come from the records.
 func TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts(t *testing.T) {
 	t.Parallel()
+	for _, lateClients := range []bool{true, false} {
+		signUpBesideAReportInParts(t, lateClients)
+	}
+}
+
+func signUpBesideAReportInParts(t *testing.T, lateClients bool) {
 	w := newSignUps(t, 1)
 	byCity := &api.IndexDefinition{Partition: []string{"city"}, Include: []string{"bio"}, Shards: 1}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{
@@ -237,7 +244,7 @@ func TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts(t *testing.T) {
 		c.write(put, func(r *api.WriteReply) { reply = r })
 		w.await("the put to succeed", func() bool { return reply != nil })
 	}
-	w.healed = true // A late client would leave time for a second trim, after which no report can be made.
+	w.healed = !lateClients
 	for city := range int64(20) {
 		replace(fields{"city": city, "bio": strings.Repeat("x", 300_000)})
 	}
@@ -246,7 +253,9 @@ func TestSignUpsGoOnThoughAPendingValueReportTakesSeveralParts(t *testing.T) {
 	w.sleep(1200 * time.Millisecond)
 	w.putBack(snapshots)
 	w.stallByPowerCut()
-	w.takesOnlyNewValues()
+	if w.takesOnlyNewValues(); !w.truths[w.shardOf(w.first)].reportedInParts {
+		w.fail("no report has taken several parts")
+	}
 }
 
 // The parent of a split stalls just after its cutover. With the last seed the index also returns on snapshots from before
@@ -334,12 +343,15 @@ func newKeptByChildren(t *testing.T, seed uint64) *keptByChildren {
 	return &keptByChildren{signUps: w, child: childOf(w.first), snapshots: snapshots}
 }
 
-func (w *keptByChildren) deniesNoLogin() {
-	login := &api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": "ada"}.Encode()}
+func (w *signUps) logIn(email string) (*wire.Reply, error) {
+	login := &api.QueryRequest{Table: users, Index: w.table.Indexes[0].Name, Match: fields{"email": email}.Encode()}
 	c := w.newClient("client")
 	c.timeout = 2 * time.Second
-	reply, err := c.ask(w.table.Indexes[0].Ranges[0].Shard, &wire.Request{Op: &wire.Request_Query{Query: login}})
-	if err == nil && len(reply.GetQuery().GetRecords()) == 0 {
+	return c.ask(w.table.Indexes[0].Ranges[0].Shard, &wire.Request{Op: &wire.Request_Query{Query: login}})
+}
+
+func (w *keptByChildren) deniesNoLogin() {
+	if reply, err := w.logIn("ada"); err == nil && len(reply.GetQuery().GetRecords()) == 0 {
 		w.fail("the login is denied")
 	}
 }
@@ -372,5 +384,8 @@ func TestNoLoginIsDeniedWhoseRecordOnlyAStalledChildHasKept(t *testing.T) {
 		dark.held++
 		w.sleep(4 * time.Second)
 		w.deniesNoLogin()
+		if reply, err := w.logIn("nobody"); err != nil || len(reply.GetQuery().GetRecords()) > 0 {
+			w.fail("the login of an unknown email gets %v, %v", reply, err)
+		}
 	}
 }

@@ -38,6 +38,8 @@ type truth struct {
 	reached api.LSN               // the highest LSN of a change that any replica has applied, or any leader pushed
 	// written holds the last write of each key.
 	written map[string]*lastWrite
+	// reportedInParts says that a report of pending values has taken several.
+	reportedInParts bool
 	// altered says that a fault has made a replica differ.
 	altered bool
 	// replaced holds the nodes on which a running replica has ever taken another state.
@@ -216,9 +218,11 @@ func (w *watched) ListPending(to api.ShardID, question *wire.ListPending, unappl
 	if !can {
 		return nil
 	}
-	return machine.ListPending(to, question, func(yield func([]byte) bool) {
+	said := machine.ListPending(to, question, func(yield func([]byte) bool) {
 		unapplied(func(command []byte) bool { return yield(bytes.TrimSuffix(command, nextField)) })
 	})
+	w.truth.reportedInParts = w.truth.reportedInParts || said.GetMoreAfter() != 0
+	return said
 }
 
 func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {

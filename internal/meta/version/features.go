@@ -153,6 +153,8 @@ const (
 	EarlierCalls Feature = Format7
 	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
 	FeedStarts Feature = Format7
+	// ScannedValues lets a stalled replica read its pending values from its records.
+	ScannedValues Feature = Format7
 	// LastDeletes tells an import that is resumed late since when a shard has deleted nothing.
 	LastDeletes Feature = Format7
 	// OfflineSamples lets an import look at the records of an offline table.

@@ -37,10 +37,12 @@ func (p pending) list(req *shard.Request) {
 		pendingValues = &wire.PendingValues{}
 	}
 	// An older program would take a part for the whole.
-	if !known || pendingValues == nil || pendingValues.MoreAfter != 0 && version.Lacks(r.set.View().Format, version.PendingValueLists) {
+	format := r.set.View().Format
+	if !known || pendingValues == nil || pendingValues.MoreAfter != 0 && version.Lacks(format, version.PendingValueLists) ||
+		pendingValues.Scan != nil && version.Lacks(format, version.ScannedValues) {
 		return
 	}
-	version.Strip(r.set.View().Format, pendingValues)
+	version.Strip(format, pendingValues)
 	pendingValues.Inquest, pendingValues.Values, pendingValues.Dark = req.GetListPending().Inquest, append(pendingValues.Values, unlogged...), dark
 	env{r: r}.Tell(req.From, &wire.Request{Op: &wire.Request_PendingValues{PendingValues: pendingValues}})
 }

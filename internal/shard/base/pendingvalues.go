@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -18,10 +19,16 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 	if m.sealed && !m.leavesRecordsInSight(m.table, q) {
 		return nil
 	}
+	if b != nil && q.Scan != nil {
+		return m.scanValues(b, to, q.Scan)
+	}
 	if b != nil {
 		feed = m.feed(b, to, q.Checkpoint, maxBytesRead)
 	}
-	if feed.Trimmed {
+	if feed.Trimmed && q.MayScan {
+		return m.scanValues(b, to, &wire.RecordScan{After: max(q.Checkpoint, b.scan.Start)})
+	}
+	if feed.Trimmed || q.Scan != nil {
 		return nil
 	}
 	knowsBuild, version := b != nil, m.table.GetVersion()
@@ -74,6 +81,24 @@ func (m *machine) ListPending(to api.ShardID, q *wire.ListPending, unapplied ite
 	if !knowsBuild && version >= max(q.BuildingIn, 1) {
 		return nil
 	}
+	return said
+}
+
+// scanValues lists the values of some records in place of their changes, which the change log lacks. A record's version is
+// the LSN of its last change. A value that it has had meanwhile, and has let go, is free.
+func (m *machine) scanValues(b *build, to api.ShardID, part *wire.RecordScan) *wire.PendingValues {
+	said, rows, size := &wire.PendingValues{Scan: part.CloneVT(), MoreAfter: m.state.Lsn, Copied: m.copiedAncestors()}, 0, 0
+	m.scanRecords(part.From, func(key []byte, stored *wire.Stored) bool {
+		if rows >= layout.SliceRows || size >= maxBytesRead {
+			said.NextKey = bytes.Clone(key)
+			return false
+		}
+		if rows, size = rows+1, size+len(stored.Record); stored.Version > part.After {
+			puts, _ := b.putsFor(key, stored)
+			said.Values, rows = appendTaken(said.Values, puts, to), rows+len(puts)
+		}
+		return true
+	})
 	return said
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // prepare returns the command of a branch that creates the record "key", with a value at index shard 9.
@@ -104,5 +105,39 @@ func TestARebootedReplicaListsPendingPastManyUpdatesOfAnotherIndex(t *testing.T)
 	}
 	if !slices.EqualFunc(listed, taken, slices.Equal) {
 		t.Errorf("the parts list %s, and not %s", listed, taken)
+	}
+}
+
+func TestAReplicaThatHasTrimmedItsChangesListsItsNewerRecords(t *testing.T) {
+	table := &api.Table{Name: "t", Key: []string{"id"}, Version: 1, Ranges: []*api.Range{{Shard: 1}}, Indexes: []*api.Index{{
+		Build: 1, State: api.Index_READY, Ranges: []*api.Range{{Shard: 9}},
+		Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true},
+	}}}
+	m := Open(1, memkv.New().Space(1), nil, Options{}).(*machine)
+	m.Begin(2)
+	m.Apply(wire.Encode(&wire.BaseCommand{Define: table}))
+	question := &wire.ListPending{Build: 1}
+	var taken, listed [][]byte
+	for i := range 2000 {
+		c := &wire.Commit{Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Op: wire.Commit_CREATE, Key: fmt.Appendf(nil, "%04d", i)}
+		c.Record = record.Doc(nil).With("email", record.Text(string(c.Key)))
+		c.Mutations, _ = m.build(1).putsFor(c.Key, &wire.Stored{Record: c.Record})
+		if m.Apply(wire.Encode(&wire.BaseCommand{Commit: c})); i <= 700 {
+			question.Checkpoint = m.state.Lsn
+		} else {
+			taken = appendTaken(taken, c.Mutations, 9)
+		}
+	}
+	m.Apply(wire.Encode(&wire.BaseCommand{Trim: m.state.Lsn}))
+	if said := m.ListPending(9, question, nil); said != nil {
+		t.Errorf("an older asker is told %v", said)
+	}
+	parts := 0
+	for question.MayScan = true; parts == 0 || question.Scan.From != nil; parts++ {
+		part := m.ListPending(9, question, nil)
+		listed, question.Scan = append(listed, part.Values...), &wire.RecordScan{After: part.Scan.After, From: part.NextKey}
+	}
+	if !slices.EqualFunc(listed, taken, slices.Equal) || parts < 4 {
+		t.Errorf("%d parts list %d values, and not the last %d", parts, len(listed), len(taken))
 	}
 }

@@ -30,6 +30,8 @@ import (
 // a change that it has copied. So the shard also waits until it, or a parent's report, has each parent's last change.
 // That holds after the cutover too, since the shard may have followed a parent that was sealed again without the change.
 // model/pendingvalues_split.pml checks that.
+//
+// Where no change log has what this shard lacks, a replica reads its records instead (recordscan.go).
 
 // askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
 const askInterval = 500 * time.Millisecond
@@ -44,8 +46,8 @@ type inquest struct {
 	open map[api.ShardID]map[api.NodeID]bool
 	// unsettled holds the values that a pending-value report has listed.
 	unsettled map[string]bool
-	// heard has, for a replica that reports pending values in parts, the LSN up to which it has listed its changes.
-	heard map[shard.Address]api.LSN
+	// heard says how far each replica has got with a report in parts.
+	heard map[shard.Address]progress
 	// steps has the cutovers that the catalog has made while the inquest was open. Their children count as sources.
 	steps []*api.ReshardStep
 	// copied has the last change of each ancestor that a child has reported, and listed how far the parents' own reports reach.
@@ -135,7 +137,11 @@ func (w *Witness) ask(q *inquest, replica shard.Address) {
 	if !sameRanges(q.ranges, w.state.Table.Ranges) { // The next tick begins another inquest.
 		return
 	}
-	question := &wire.ListPending{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: q.heard[replica]}
+	heard := q.heard[replica]
+	question := &wire.ListPending{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: heard.through, MayScan: w.mayScan(q)}
+	if question.Scan = heard.scan; heard.scan != nil && !question.MayScan {
+		return
+	}
 	if position, isSource := w.state.Source(replica.Shard); isSource {
 		question.Checkpoint = max(question.Checkpoint, w.state.Checkpoint(position))
 	}
@@ -167,7 +173,7 @@ func sameRanges(a, b []*api.Range) bool { return slices.EqualFunc(a, b, (*api.Ra
 
 // openInquest accounts for each source that has a leader by the first two steps of witness.go.
 func (w *Witness) openInquest(q *inquest) {
-	q.open, q.unsettled, q.heard = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}, map[shard.Address]api.LSN{}
+	q.open, q.unsettled, q.heard = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}, map[shard.Address]progress{}
 	q.copied, q.listed = map[token.Position]bool{}, map[shard.Address]*wire.Ancestor{}
 	for _, source := range q.ranges {
 		q.open[source.Shard] = map[api.NodeID]bool{}
@@ -179,7 +185,7 @@ func (w *Witness) openInquest(q *inquest) {
 			}
 			// No feed of this source counts as current while it has those branches.
 			q.unsettle(undecided)
-			w.noteCopied(q, undecided)
+			w.noteCopied(q, undecided.Copied)
 			w.ingest.CatchUpTo(source.Shard, undecided.Through, accountFor)
 		})
 	}
@@ -193,13 +199,17 @@ func (q *inquest) unsettle(pendingValues *wire.PendingValues) {
 
 // noteCopied keeps the last change of each ancestor that a source names. It leaves out those that ended before the build
 // began and that no scan has told of yet, since the scan will bring their values.
-func (w *Witness) noteCopied(q *inquest, pendingValues *wire.PendingValues) {
-	for _, a := range pendingValues.Copied {
+func (w *Witness) noteCopied(q *inquest, copied []*wire.Ancestor) {
+	for _, a := range copied {
 		isParent := func(step *api.ReshardStep) bool { return topology.Has(step.Parents, a.Shard) }
 		if w.state.Ancestor(a.Shard) != nil || topology.Has(q.ranges, a.Shard) || slices.ContainsFunc(q.steps, isParent) {
-			q.copied[token.Position{Table: w.state.Table.Id, Shard: a.Shard, Era: wire.ShardEraOf(a.Eras, a.Last), LSN: a.Last}] = true
+			q.copied[w.endOf(a)] = true
 		}
 	}
+}
+
+func (w *Witness) endOf(a *wire.Ancestor) token.Position {
+	return token.Position{Table: w.state.Table.Id, Shard: a.Shard, Era: wire.ShardEraOf(a.Eras, a.Last), LSN: a.Last}
 }
 
 // Hear takes the pending-value report of one of a source's replicas.
@@ -209,14 +219,26 @@ func (w *Witness) Hear(from shard.Address, pendingValues *wire.PendingValues) {
 		return
 	}
 	q.unsettle(pendingValues)
-	if pendingValues.MoreAfter != 0 {
-		if pendingValues.MoreAfter > q.heard[from] { // The answer to a repeated question leads to no further one.
-			q.heard[from] = pendingValues.MoreAfter
-			w.ask(q, from)
-		}
-		return
+	heard, goesOn := q.heard[from], false
+	switch {
+	case pendingValues.Scan != nil:
+		goesOn = heard.takePart(pendingValues)
+	case heard.scan != nil: // It answers a question from before that scan.
+	case pendingValues.MoreAfter != 0:
+		goesOn = pendingValues.MoreAfter > heard.through // The answer to a repeated question leads to no further one.
+		heard.through = max(heard.through, pendingValues.MoreAfter)
+	case !heard.whole && w.needsAllRecords(q, pendingValues.Copied):
+		heard.scan, heard.whole, goesOn = &wire.RecordScan{}, true, true
+	default:
+		w.hearLastPart(q, from, pendingValues)
 	}
-	w.noteCopied(q, pendingValues)
+	if q.heard[from] = heard; goesOn {
+		w.ask(q, from)
+	}
+}
+
+func (w *Witness) hearLastPart(q *inquest, from shard.Address, pendingValues *wire.PendingValues) {
+	w.noteCopied(q, q.heard[from].unscanned(pendingValues.Copied))
 	if pendingValues.Listed != nil {
 		q.listed[from] = pendingValues.Listed.CloneVT()
 	}

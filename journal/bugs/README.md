@@ -107,6 +107,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Overlapping unique lists deadlocked](bug-unique-lists-deadlock.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
 - [`index verify` denied that a local index exists](bug-verify-denies-a-local-index.md)
+- [Permits for early grants stalled a unique index](bug-permits-stall-a-unique-index.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
 - [A replica that had missed a whole build stopped all sign-ups](bug-replica-that-missed-a-build.md)
 - [A shared unique value went unnoticed, and logged in one of its owners](bug-busy-duplicate.md)
@@ -166,6 +167,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
 - [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
 - [A restore to a true moment lacked writes after fast clocks](restore-at-a-true-moment-lacks-writes.md)
+- [`restore --at` lacked writes after clocks that crept, or that began fast](bug-clocks-that-creep-or-began-fast.md)
 - [`--replace` put an old backup over the primary](replace-puts-an-old-backup-over-the-primary.md)
 - [A promoted standby refused to go on with `import --changes`](promoted-standby-refuses-to-go-on-moving-in.md)
 - [A promoted standby refused all of DynamoDB's transactions](promoted-standby-refuses-new-transactions.md)
@@ -377,6 +379,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A partner's restart forgot a planned stop](bug-restart-forgets-a-planned-stop.md)
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
 - [A claim waited 30 s for a witness that had come back empty](bug-claim-waits-for-an-emptied-witness.md)
+- [Sign-ups waited for a stalled shard whose change log lacked their values](bug-trimmed-changes-stop-sign-ups.md)
 - [Updates before a power cut stop all sign-ups](bug-updates-before-a-power-cut-stop-sign-ups.md)
 - [A deposit outlived a claim that had timed out](bug-deposit-outlives-its-claim.md)
 - [Commands went ahead of a restart when a hand-over failed](bug-commands-ahead-of-a-restart.md)
@@ -495,6 +498,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [One flipped bit in `log.end` stopped a node whose log was whole](bug-one-bad-sector-of-the-end-file.md)
 - [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
 - [A rotation of `*.log` on all machines stopped the cluster for good](bug-emptied-logs.md)
+- [Obsolete tables could pile up until the disk was full](bug-obsolete-tables-pile-up.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
 - [A copy that was started twice shut out its paused original](bug-copy-started-twice.md)

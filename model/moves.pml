@@ -12,7 +12,7 @@
  * So a crash vector is one bit: whether a process has heard. Unsynced entries are left to restart.pml.
  *
  * A leader adds an entry only once its last is committed, and each kind once. So a log is a set
- * of entries, one bit each. Any founder leads term 1, and later terms only elect.
+ * of entries, one bit each. Any founder leads term 1, and later terms only elect. Under -DSHORT the last seal is the last entry.
  *
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -240,7 +240,9 @@ proctype process(byte me) {
   :: d_step { idle && self.stage == 1 && !self.sealed -> propose(JOINED) }
   :: d_step { idle && self.stage == 1 && self.sealed && me != GONE -> propose(REMOVAL) }
   :: d_step { idle && self.stage == 2 && !has(self.log, SEAL) -> propose(SEAL) }
+#ifndef SHORT
   :: d_step { idle && has(self.log, SEAL) && !has(self.log, WRITE) -> propose(WRITE) }
+#endif
   :: meet((me + 1) % (N + 1))
   :: meet((me + 2) % (N + 1))
   :: meet((me + 3) % (N + 1))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strings"
@@ -153,15 +152,19 @@ and gives that to the nodes. It works while the catalog is down, and succeeds on
 every node has saved the list. Otherwise it fails and names the others, which get the
 list from the first node that they hear. It is safe to repeat.
 
-A node whose certificate is revoked is cut off until it is given a new one. If another
-node is down too, that stops shards. So install the new one first, if you can.
+A node whose certificate is revoked is cut off until it is given a new one. So install
+the new one first, if you can. The command refuses if shards would stop without that node.
 The serial numbers are shown by "ledgerline certs list".`,
 		Example: "  ledgerline certs revoke 5f1c09a2b7d3e846",
 		Args:    argsFrom(1, anyNumber),
 	}
-	var lists []byte
-	// The list is written first, so that it can be copied to the nodes by hand if none answers.
-	cmd.PreRunE = func(cmd *cobra.Command, serials []string) error {
+	// --force shuts a thief out at once. No gain was measured. It is off since the shards that need the node then stop. Turn it on
+	// if a stolen certificate is doing harm. See journal/bugs/bug-revocation-stops-the-cluster.md.
+	force := cmd.Flags().Bool("force", false, "revoke a certificate that a node uses, even if shards then stop")
+	// It connects twice, since a node whose certificate is on the new list must not be the one that is told.
+	var step func(context.Context, *remote) error
+	connected := withRescue(cmd, func(ctx context.Context, r *remote, _ []string) error { return step(ctx, r) }).RunE
+	cmd.RunE = func(cmd *cobra.Command, serials []string) error {
 		dir, _ := cmd.Flags().GetString("certs")
 		if dir == "" {
 			return errors.New("name the CA's directory with --certs")
@@ -170,34 +173,46 @@ The serial numbers are shown by "ledgerline certs list".`,
 		if err != nil {
 			return err
 		}
-		if lists, err = ca.Revoke(serials...); err != nil {
+		ofNodes := nodeCertificates(ca, serials)
+		if len(ofNodes) > 0 && !*force {
+			step = func(ctx context.Context, r *remote) error { return r.refuseToStopShards(ctx, dir, serials) }
+			if err := connected(cmd, nil); errors.Is(err, errStopsShards) { // A cluster that does not answer must not hold up a revocation.
+				return err
+			}
+		}
+		// The list is written first, so that it can be copied to the nodes by hand if none answers.
+		lists, err := ca.Revoke(serials...)
+		if err != nil {
 			return err
 		}
-		warnOfNodes(cmd.ErrOrStderr(), ca, serials)
-		return nil
-	}
-	return withRescue(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		reply, err := r.Revoke(ctx, &api.RevocationLists{Pem: lists})
-		if err != nil {
-			return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)
-		}
-		if len(reply.Unreached) > 0 {
-			return fmt.Errorf("it is revoked on %s, but %s may accept the certificate until the news gets there. Start, replace or remove those nodes, "+
-				"and run this again: see \"Nodes that missed a revocation\" in docs/security.md", english.Plural(int(reply.NodesTold), "node", ""), list(reply.Unreached))
-		}
-		return r.show(reply, func() { r.say("Revoked on %s.", english.Plural(int(reply.NodesTold), "node", "")) })
-	})
-}
-
-// warnOfNodes says what status cannot: to the others, a node whose certificate is revoked looks dead.
-func warnOfNodes(notes io.Writer, ca *certs.Authority, serials []string) {
-	all, _ := ca.List() // A warning must not hold up a revocation.
-	for _, c := range all {
-		if certs.RoleIn(c.Certificate) == certs.Node && slices.Contains(serials, certs.Serial(c.Certificate)) {
-			fmt.Fprintf(notes, "Warning: if the node at %s still uses this certificate, it counts as down from now on, and shards that need it stop. "+
+		for _, c := range ofNodes {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: if the node at %s still uses this certificate, it counts as down from now on. "+
 				"Install a renewed certificate there, and do not give it up.\n", c.Subject.CommonName)
 		}
+		step = func(ctx context.Context, r *remote) error { return r.tellOfRevocations(ctx, lists) }
+		return connected(cmd, nil)
 	}
+	return cmd
+}
+
+func (r *remote) tellOfRevocations(ctx context.Context, lists []byte) error {
+	reply, err := r.Revoke(ctx, &api.RevocationLists{Pem: lists})
+	if err != nil {
+		return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)
+	}
+	if len(reply.Unreached) > 0 {
+		return fmt.Errorf("it is revoked on %s, but %s may accept the certificate until the news gets there. Start, replace or remove those nodes, "+
+			"and run this again: see \"Nodes that missed a revocation\" in docs/security.md", english.Plural(int(reply.NodesTold), "node", ""), list(reply.Unreached))
+	}
+	return r.show(reply, func() { r.say("Revoked on %s.", english.Plural(int(reply.NodesTold), "node", "")) })
+}
+
+// nodeCertificates returns those of some certificates that are nodes'.
+func nodeCertificates(ca *certs.Authority, serials []string) []certs.Issued {
+	all, _ := ca.List() // A damaged file must not hold up a revocation.
+	return slices.DeleteFunc(all, func(c certs.Issued) bool {
+		return certs.RoleIn(c.Certificate) != certs.Node || !slices.Contains(serials, certs.Serial(c.Certificate))
+	})
 }
 
 // withAuthority gives a command the flag that names the CA's directory, and runs it with that open.

@@ -38,6 +38,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		reply.Problems = append(r.revokedNodes(ctx, reply), reply.Problems...)
 		status := describe.NewStatus(r.view(ctx), reply)
 		if err := r.show(status, func() { r.status(status, *allShards) }); err != nil {
 			return err

@@ -506,7 +506,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A count scanned the table for a `no-scans` key](bug-count-scans-for-a-no-scans-key.md)
 - [Two CSV files gave a column of an offline table two kinds](bug-two-kinds-in-an-offline-table.md)
 - [An index took the cursor of another](bug-cursor-of-another-index.md)
-- [A shard with a damaged replica waited for an operator (open)](bug-damaged-replica-waits.md)
+- [A shard with a damaged replica waited for an operator](bug-damaged-replica-waits.md)
 - [A bad sector in a small file kept its node down for good](bug-bad-sector-in-a-small-file.md)
 - [A node whose directory was deleted went on serving](bug-deleted-directory-goes-on-serving.md)
 - [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
@@ -563,6 +563,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A drain never ended beside the catalog's default of five](bug-drain-waits-for-five-catalog-replicas.md)
 - [A drain could end too soon, or be refused for a dropped table](bug-drain-ends-early-or-not-at-all.md)
 - [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
+- [A crash in a leader's code went from node to node without end](bug-crashes-outside-apply.md)
+- [Revoking a node's certificate beside a dead node stopped the cluster](bug-revocation-stops-the-cluster.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
 - [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
 - [Bug 53: a slow rebuild started again for ever, and its test held only by its seed](bug-53-slow-rebuilds.md)

@@ -12,3 +12,10 @@ lock again, and the node hung for good, also at SIGTERM. HTTP queries beside any
 (`TestAnInquiryDoesNotAdoptItsNodesLaterView`). That bug was in the run above, but without a dump we cannot be sure that it struck there.
 
 `TestEveryPromiseHoldsUnderEveryKindOfFault` also failed once at dcd695ce, before the fix: a node stopped answering, the catalog stayed down, and the test took minutes to end. It has gateways and constant changes of the catalog, but again we have no dump.
+
+**A hang now leaves a dump, and ends.** A stop that takes 55 s already did. But a node that hung with no signal stayed so for good, and its supervisor saw a live process. A goroutine now looks
+each second whether all lanes have had their ticks. After ten looks it logs all stacks. After thirty at which the disk had nothing to do, the process replaces itself, as it does for damage.
+It counts looks and not time, so a pause is no hang. A lane that waits for a hung disk is left alone: a start would only wait too, and storage that hangs for all nodes must not restart them all.
+The deadlock above held the loops, so this would have shown it. One in a handler off the loops, or during a start, still shows only at a stop.
+
+`TestANodeThatHangsSaysWhereAndStartsAgain` failed before. The two old hangs remain unexplained, for want of their dumps.

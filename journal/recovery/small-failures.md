@@ -14,7 +14,7 @@ A planted assertion in one shard's `Apply` gave 60 crashes a minute among 36 nod
 | Note the entry as the process dies. After a second crash there, open the replica and close it before it applies anything | Chosen. To the others that is a crash just after a start. |
 
 The node must not answer a recovering replica that it has none, as it does for one that it never had. The note names the program by its file's size and time, so a new build tries again.
-A command that crashes only one replica leaves its shard a replica short until that node is drained. Crashes outside `Apply` are not counted.
+A command that crashes only one replica leaves its shard a replica short until that node is drained. Crashes outside `Apply` were not counted, and [now are](../bugs/bug-crashes-outside-apply.md).
 
 ## A bad sector
 

@@ -1,0 +1,21 @@
+# Revoking a node's certificate beside a dead node stopped the cluster
+
+**Who found it.** [A reader who followed the guides](bug-deleted-directory-goes-on-serving.md#what-else-that-reader-stumbled-on). The first answer was a warning, printed after the deed.
+
+**How it showed.** With one of three nodes down, `certs revoke` of a second one's certificate stopped every shard. `status` showed two dead nodes, and advised a give-up.
+
+**Cause.** The command did not know who used a certificate, and the nodes cannot tell a revoked peer from a dead one.
+
+**Fix.** The command shakes hands with each node, and so sees which show the certificate. It refuses if the margins that `roll` goes by cannot spare them. A node that does not answer counts as down,
+since the status trails a death. That comes before the list is written, or the next `status --check` would revoke it after all. `--force` is for a theft that is doing harm, and a cluster that does not
+answer holds nothing up. `status` shakes hands with the nodes that are down, and says which of them run on a revoked certificate.
+
+| Other ways | Why not |
+|---|---|
+| Nodes report their serial numbers | It is a new field, so it would not work during an upgrade, and a revoked node reports nothing. |
+| The nodes refuse the list | A revocation must spread whatever the catalog's state, and a thief could then keep one from counting. |
+
+**Cost.** One more connection for a node's certificate. `status` waits up to 2 s for a machine that is off, once the directory has a revocation list.
+A node that the operator's machine cannot reach is not seen to use the certificate.
+
+**Test.** `TestANodesCertificateIsNotRevokedUnaskedIfThatStopsShards`, which failed before.

@@ -43,7 +43,7 @@ The shares are of all the servers' CPU time, up to the 90%. *Computing* is the n
 | Load | 721 s | 26 s | 513; 574; 721 s | 21% | 10% | 1% | 7% | 61% | The 40 generators, whose times these are. Each hashes every id, and the one that we watched had its three cores full. Of the last four, two were on slow machines and two waited for a shard. |
 | Build `by_email`, of 400 million | 530 to 610 s | 13 s | | | | | | | It ran beside the other two, and filled one machine's disk. Over 100 s of it was the search for duplicates. |
 | Build `open_by_merchant` | **26% in 447 s** | 12 s | | 15% | 7% | 1% | 6% | 71% | The shards of the two largest merchants. Their machines were full, and compacted seven bytes for each that they logged. |
-| Serve again after a power cut | 32 s | 2 s | 371 of 381 shards at 28 s | | | | | | The catalog did not answer for 23 s. We did not trace that. |
+| Serve again after a power cut | 32 s | 2 s | 371 of 381 shards at 28 s | | | | | | The catalog did not answer for 23 s. We did not trace that, but later found [a likely cause](../bugs/bug-poll-buries-the-catalog.md). |
 | **The same 900 nodes, 1.4 billion records** | | | | | | | | | |
 | Load a billion orders | 136 s | 4 s | 111; 129; 136 s | 16% | 9% | 1% | 7% | 67% | The 20 generators |
 | Build `open_by_merchant` | 185 s | 2 s | 183; 183; 183 s | 12% | 7% | 1% | 7% | 74% | The largest merchants' shards |

@@ -27,6 +27,8 @@ type meetings struct {
 	metAt     map[api.NodeID]time.Duration
 	metInTick int
 	asks      int // how often it has asked around
+	// Before this, a node that turns out to be ahead is not asked for its copy.
+	nextCopyAt time.Duration
 }
 
 func (a *agent) Met(node api.NodeID) {
@@ -85,10 +87,22 @@ func (a *agent) compare(from api.NodeID, told *wire.History) {
 		if told.Asks != 0 && a.isMember(from) {
 			a.wentOn = false
 		}
-		a.tellHistory(from, &wire.History{})
+		a.askForCopy(from)
 	case topology.Forked:
 		a.meetRival(from, theirs, told.Led, told.Idle)
 	}
+}
+
+// askForCopy answers a node that is ahead, which then sends its whole copy. After a power cut each member of the catalog polls each node
+// again and again. If a large cluster's nodes asked every time, the members would do nothing but send copies.
+func (a *agent) askForCopy(from api.NodeID) {
+	if a.env.Now() < a.nextCopyAt {
+		return
+	}
+	if pause := a.fleetPause(); pause > askInterval {
+		a.nextCopyAt = a.env.Now() + pause
+	}
+	a.tellHistory(from, &wire.History{})
 }
 
 // has reports whether the view is the one that a delta leads to, or a later one of the same history.

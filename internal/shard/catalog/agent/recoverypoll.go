@@ -28,6 +28,8 @@ const (
 	askInterval = 100 * time.Millisecond
 	// maxConfirmsPerSecond is for all nodes together.
 	maxConfirmsPerSecond = 600
+	// maxPolledPerSecond leaves a member the time to take the answers. Otherwise its repeated questions would pile up ahead of them.
+	maxPolledPerSecond = 2000
 	// A binding round that some node has not answered in this time is called off.
 	bindWithin = 2 * time.Second
 	// boundFor outlasts an election. It ends at all because the recovery poll may fail. A node whose own replica has gone on stays bound.
@@ -114,14 +116,18 @@ func (a *agent) doubt() {
 	a.doubts++
 }
 
+// fleetPause is the time between a node's questions, if every node may be asking the same of the catalog's members.
+func (a *agent) fleetPause() time.Duration {
+	return max(askInterval, time.Duration(a.env.View().Size())*time.Second/maxConfirmsPerSecond)
+}
+
 // confirm reads, because a leader that has been deposed still answers heartbeats.
 func (a *agent) confirm() {
 	if a.confirmed || a.confirming || a.env.Now() < a.confirmAt {
 		return
 	}
 	// After a power cut every node asks, while the catalog's members are busy with their recovery poll.
-	pause := max(askInterval, time.Duration(a.env.View().Size())*time.Second/maxConfirmsPerSecond)
-	a.confirming, a.confirmAt = true, a.env.Now()+pause
+	a.confirming, a.confirmAt = true, a.env.Now()+a.fleetPause()
 	absence := a.absence.number
 	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: a.env.View().Read()}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}}, beatTimeout, func(reply *wire.Reply) {
@@ -172,12 +178,14 @@ func (a *agent) ask(c *recoveryPoll) {
 	if a.env.Now() < c.askAt {
 		return
 	}
-	c.askAt = a.env.Now() + askInterval
+	var asked time.Duration
 	for _, n := range a.env.View().Nodes() {
 		if n.Id != a.Node.Id && !c.answered[n.Id] && (c.binds == nil || slices.Contains(c.binds, n.Id)) {
 			a.tellHistory(n.Id, &wire.History{Asks: c.id, Binds: c.binds})
+			asked++
 		}
 	}
+	c.askAt = a.env.Now() + max(askInterval, asked*time.Second/maxPolledPerSecond)
 }
 
 // unheard returns the nodes for which a round waits.

@@ -564,6 +564,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A drain could end too soon, or be refused for a dropped table](bug-drain-ends-early-or-not-at-all.md)
 - [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
 - [A crash in a leader's code went from node to node without end](bug-crashes-outside-apply.md)
+- [Beside a dead node, shards served a moment before a partner could reboot](bug-shards-serve-before-a-partner-may-reboot.md)
 - [The recovery poll of a large cluster buried the catalog's members](bug-poll-buries-the-catalog.md)
 - [Revoking a node's certificate beside a dead node stopped the cluster](bug-revocation-stops-the-cluster.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)

@@ -42,6 +42,7 @@ of the tests, the simulation and the models, from e3f7414d to f849e5f1. A verdic
 status counts the first, as `roll` does. Someone else checked that in the simulation. In 3 of 6 seeds the shards served about 0.1 s before the node's absence had ended, and a
 partner's reboot in between left the catalog waiting for the dead third. The failure's logs fit that, but cannot prove it. With 0.2.0 such a reboot stuck for over 2 s, but no shard served meanwhile.
 The new form keeps every assertion. **It is looser in one way:** it would not see that window grow. `TestTwoRebootsInQuickTurnBesideADeadNodeNeedNoOperator` bounds a reboot's at 0.25 s.
+[The window is closed since](../bugs/bug-shards-serve-before-a-partner-may-reboot.md), and the test has its old form again.
 
 ## With the work on speed
 

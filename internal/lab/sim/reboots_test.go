@@ -567,3 +567,23 @@ func TestAShardThatWasMadeDuringAShortCutOutlivesALostDisk(t *testing.T) {
 		}
 	}
 }
+
+// The second machine reboots at the very moment at which some shard commits again.
+func TestAPartnerMayRebootAsSoonAsAShardServesBesideADeadNode(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w, load := worldWithTables(t, seed, 3)
+		id, _, _ := w.baseShardWith()
+		w.machines[2].crash(true)
+		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+		load.startClients()
+		w.machines[0].reboot()
+		w.sleep(5 * time.Millisecond) // What was on its way has arrived by then.
+		before := len(w.truths[id].entries)
+		w.await("a commit", func() bool { return len(w.truths[id].entries) > before })
+		w.machines[1].reboot()
+		load.stopped = true
+		w.sleep(time.Second)
+		w.serves("after the second reboot")
+	}
+}

@@ -80,5 +80,9 @@ func (c *control) Absence() (number uint64, lasts bool) { return c.host.absences
 // EndAbsence follows the saved view through the log and then through every worker.
 // So each replica that the view has given up or dropped is out of its group before the node counts again.
 func (c *control) EndAbsence(number uint64) {
-	c.storeMeta(func() { c.onEveryWorker(func(*worker) {}, func() { c.host.absences.End(number) }) })
+	end := func() {
+		c.host.absences.End(number)
+		c.onEveryWorker(func(w *worker) { w.replicas.AbsenceEnded() }, func() {})
+	}
+	c.storeMeta(func() { c.onEveryWorker(func(*worker) {}, end) })
 }

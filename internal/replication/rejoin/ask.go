@@ -13,7 +13,11 @@ import (
 // This file is the recovering replica's side: it asks, takes the answers, and moves from phase to phase.
 // recovery.go decides whose answers are enough.
 
-const askInterval = 200 * time.Millisecond
+const (
+	askInterval = 200 * time.Millisecond
+	// absenceAwaitedFor ends that wait if the catalog stays down after all.
+	absenceAwaitedFor = 3 * time.Second
+)
 
 // beginRecovery begins a new incarnation of the replica.
 func (m *Machine) beginRecovery() {
@@ -25,6 +29,7 @@ func (m *Machine) beginRecovery() {
 		Disk: m.disk(), TargetHolds: m.record.stored.TargetHolds, Changes: changes, PlanVersion: m.listing().GetVersion(),
 	})
 	m.record.beganRecovery(nonce)
+	m.beganAt = m.node.Now()
 	m.storeIncarnation()
 }
 
@@ -146,6 +151,9 @@ func (m *Machine) Advance() {
 		m.do.Soon(func() { m.giveWay(nil) })
 		return
 	}
+	if m.awaitsEndOfAbsence(facts) {
+		return
+	}
 	if term := m.advance(facts); term != 0 {
 		invariant.Check(m.InRaft(), "a replica enters Raft only once it has its answers")
 		if byRecoveryPoll {
@@ -158,6 +166,24 @@ func (m *Machine) Advance() {
 	if m.phase == Normal || m.hasUnstoredTarget() {
 		m.store()
 	}
+}
+
+// awaitsEndOfAbsence reports whether a replica holds back until the catalog has ended its node's absence. Whoever sees the shard serve
+// may reboot the next machine. If the catalog has only a bare majority, two absences would then leave it waiting for its dead members.
+func (m *Machine) awaitsEndOfAbsence(f Facts) bool {
+	group := m.newestGroup(f)
+	if m.phase != Recovering || m.ofCatalog() || group.GetDemoted() == 0 || !m.node.WasAbsent() || m.node.Now() >= m.beganAt+absenceAwaitedFor {
+		return false
+	}
+	members, up, isMember := m.node.View().Shard(api.CatalogShard).GetMembers(), 0, false
+	for _, member := range members {
+		isMember = isMember || member.Node == m.nodeID
+		demotedHere := slices.ContainsFunc(group.Voters, func(v *api.Member) bool { return v.Replica == group.Demoted && v.Node == member.Node })
+		if !demotedHere && !m.node.Peer(member.Node).Down {
+			up++
+		}
+	}
+	return isMember && up == len(members)/2+1 && !m.unwitnessed(f)
 }
 
 func (m *Machine) hasUnstoredTarget() bool {

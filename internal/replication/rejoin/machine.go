@@ -131,6 +131,8 @@ type Machine struct {
 
 	// These pace the questions, and the vectors that are sent to replicas that have another.
 	askAt, tellAt time.Duration
+	// beganAt is when the last recovery began.
+	beganAt time.Duration
 	// unsynced counts the incarnations that are on their way to the disk. Nobody hears of one until it is there,
 	// since a crash would otherwise make this disk forget that it has lived through it.
 	unsynced int

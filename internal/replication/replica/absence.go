@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -43,6 +44,15 @@ func (s *Set) latestAbsence() (number uint64, lasts bool) {
 func (s *Set) wasAbsent() bool {
 	_, lasts := s.latestAbsence()
 	return lasts
+}
+
+// AbsenceEnded lets the recoveries that have waited for that go on together, and not each at its tick.
+func (s *Set) AbsenceEnded() {
+	for _, r := range slices.Clone(s.awake) {
+		if !r.closed && r.rejoin.Phase() == rejoin.Recovering {
+			r.rejoin.Advance()
+		}
+	}
 }
 
 func (s *Set) tickAbsence() {

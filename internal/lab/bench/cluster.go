@@ -74,7 +74,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
 	// --http shows what HTTP costs: about 1.5 times the nodes' CPU. It gains no speed. It is off since the Go client is the cheaper way.
 	// Turn it on to size for callers in other languages. See journal/speed/http-cost.md.
-	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
+	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any ready node (default: by the Go client)")
 	f.BoolVar(&o.DynamoDB, "dynamodb", o.DynamoDB, "as --http, in DynamoDB's protocol")
 	f.BoolVar(&o.GRPC, "grpc", o.GRPC, "as --http, by plain gRPC")
 	// --blocking shows what the client's usual calls cost, and drives Ledgerline exactly as the other stores are driven. It gains no speed.
@@ -121,6 +121,7 @@ type Cluster struct {
 	web    *http.Client
 	apiKey string
 
+	balancer *balancer
 	pools    []*httpPool
 	channels []*grpc.ClientConn
 }
@@ -252,6 +253,9 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) hangUp() {
+	if c.balancer != nil {
+		c.balancer.crew.Stop()
+	}
 	for _, pool := range c.pools {
 		pool.close()
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// httpCluster sends Quillmart's writes and queries by HTTP, each to a node drawn at random, as a load balancer would.
+// httpCluster sends Quillmart's writes and queries by HTTP, each to a ready node drawn at random, as a load balancer would.
 // It translates only what Quillmart asks for, and does not retry. The other calls go to the embedded Cluster.
 type httpCluster struct {
 	quillmart.Cluster
@@ -26,7 +26,10 @@ type httpCluster struct {
 // newHTTPClusters returns one for each loop, or else one in all.
 // Each request that is under way needs a connection, so the clients share theirs.
 func (c *Cluster) newHTTPClusters(secure *tls.Config) (webs []httpCluster) {
-	var web httpCluster
+	if c.HTTP || c.DynamoDB {
+		c.balancer = newBalancer(c.web, c.urls)
+	}
+	web := httpCluster{lookups: httpPools{balancer: c.balancer}, writes: httpPools{balancer: c.balancer}}
 	web.lookups.shared, web.writes.shared = c.newHTTPPools(secure, nil), c.newHTTPPools(secure, nil)
 	for _, loop := range c.loops {
 		web.lookups.ofLoop, web.writes.ofLoop = c.newHTTPPools(secure, loop.web), c.newHTTPPools(secure, loop.web)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -28,7 +27,10 @@ const (
 )
 
 // httpPools has a pool for each node that goroutines share, and may have another for the tasks of one loop.
-type httpPools struct{ shared, ofLoop []*httpPool }
+type httpPools struct {
+	shared, ofLoop []*httpPool
+	balancer       *balancer
+}
 
 // httpPool holds the connections to one node. The caller's own goroutine writes a request and reads its reply.
 // net/http's client passes each through two more goroutines, which made the generator dearer than the nodes.
@@ -81,7 +83,7 @@ func (c *Cluster) newHTTPPools(secure *tls.Config, loop *loopSockets) (pools []*
 	return pools
 }
 
-// post sends a request to a node drawn at random. The headers are whole lines. The reply's body is valid only in read.
+// post sends a request to a node that the balancer draws. The headers are whole lines. The reply's body is valid only in read.
 func (pools httpPools) post(
 	ctx context.Context, path, headers string, body []byte, read func(_ *http.Response, body []byte) error,
 ) error {
@@ -89,7 +91,7 @@ func (pools httpPools) post(
 	if task != nil {
 		byNode = pools.ofLoop
 	}
-	p := byNode[rand.IntN(len(byNode))]
+	p := byNode[pools.balancer.draw(len(byNode))]
 	deadline := time.Now().Add(p.timeout)
 	p.enter(task)
 	defer p.leave()

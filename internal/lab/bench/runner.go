@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -139,6 +140,12 @@ func (r *Runner) audit(ctx context.Context, result *report.Result) error {
 	// The parts end their load together. Their last writes then have a timeout to end in, and the indexes follow.
 	const catchUp = 5 * time.Second
 	sleepUntil(ctx, time.Now().Add(r.Timeout+catchUp))
+	var logging sync.Mutex
+	r.generator.StageEnded = func(stage string, took time.Duration) {
+		logging.Lock()
+		defer logging.Unlock()
+		r.logf("the audit has read this part's %s after %.1f s", stage, took.Seconds())
+	}
 	tally, err := r.generator.Tally(ctx, time.Unix(result.Start, 0), r.Duration, r.sharesAudit || r.byStatus)
 	if err == nil {
 		result.Tally = tally

@@ -47,6 +47,8 @@ type Generator struct {
 	MaxInFlight int
 	// TrackedOrders, unless 0, bounds the loaded orders that the oracle keeps in memory.
 	TrackedOrders int64
+	// StageEnded, unless nil, hears how long each stage of a shared audit took. Calls may overlap.
+	StageEnded func(stage string, took time.Duration)
 
 	// stretchOrders is about how many of a merchant's loaded orders one reader of a shared audit gets.
 	stretchOrders int64

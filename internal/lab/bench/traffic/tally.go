@@ -37,14 +37,24 @@ func (g *Generator) Tally(ctx context.Context, start time.Time, length time.Dura
 	}
 	t := &tallier{Generator: g, store: store, byStatus: byStatus, total: oracle.Tally{Parts: []quillmart.Part{g.Part}}}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return t.tallyAccounts(ctx) })
-	group.Go(func() error { return t.tallyEmails(ctx) })
-	group.Go(func() error { return t.tallyWrittenEmails(ctx) })
-	group.Go(func() error { return t.tallyTable(ctx) })
-	group.Go(func() error { return g.eachMerchant(ctx, t.tallyWritten) })
-	group.Go(func() error { return t.tallyListings(ctx) })
+	began := time.Now()
+	stage := func(name string, run func(context.Context) error) {
+		group.Go(func() error {
+			err := run(ctx)
+			if err == nil && g.StageEnded != nil {
+				g.StageEnded(name, time.Since(began))
+			}
+			return err
+		})
+	}
+	stage(quillmart.Accounts, t.tallyAccounts)
+	stage(quillmart.ByEmail, t.tallyEmails)
+	stage("written accounts", t.tallyWrittenEmails)
+	stage(quillmart.Orders, t.tallyTable)
+	stage("written orders", func(ctx context.Context) error { return g.eachMerchant(ctx, t.tallyWritten) })
+	stage(quillmart.OpenByMerchant, t.tallyListings)
 	if byStatus {
-		group.Go(func() error { return t.tallyStatuses(ctx, g.periods(start, length)) })
+		stage(quillmart.ByStatus, func(ctx context.Context) error { return t.tallyStatuses(ctx, g.periods(start, length)) })
 	}
 	for o := range g.Oracle.AllSettled {
 		t.subtract(&t.total.Written, o.ID, o.Merchant)

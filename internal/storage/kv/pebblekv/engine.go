@@ -81,6 +81,8 @@ type Engine struct {
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
 	serving atomic.Bool
+	// abandonsCompactions fails those under way. Pebble's Close waits for them, and one may have gigabytes left to write on one core.
+	abandonsCompactions atomic.Bool
 	// noClients is nil until HurryWhile.
 	noClients atomic.Pointer[func() bool]
 	// flushing is held throughout a flush.
@@ -231,9 +233,13 @@ func (e *Engine) Drop(id uint64) {
 // must have been closed.
 func (e *Engine) Close() error {
 	e.serving.Store(false)
+	if e.noClients.Load() != nil { // A node that has stopped under load still counts the clients that it had.
+		e.HurryWhile(func() bool { return true })
+	}
 	e.crew.Stop()
 	e.endingTables.Wait()
 	e.Flush()
+	e.abandonsCompactions.Store(true)
 	e.resident.Close()
 	return e.db.Close()
 }

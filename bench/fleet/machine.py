@@ -1,0 +1,197 @@
+#!/usr/bin/env python3
+"""One machine's step in a run of Quillmart on many. README.md has the steps in order."""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tarfile
+import time
+import urllib.request
+from pathlib import Path
+
+ZONES = 3
+# A machine's first node has the first two ports, its second the next two, and so on.
+FIRST_PORT, ECHO_PORT = 7100, 7099
+FOUNDERS = 3
+
+
+def parse():
+    p = argparse.ArgumentParser(description=__doc__)
+    p.add_argument("--program", required=True, help="the ledgerline command")
+    p.add_argument("--servers", required=True, type=str.split, help="the hosts of all servers, with spaces between")
+    p.add_argument("--generators", required=True, type=int, help="how many generators there are")
+    p.add_argument("--number", required=True, type=int, help="this machine's place among the servers or the generators, from 0")
+    p.add_argument("--store", required=True, type=Path, help="a directory for this machine's data")
+    p.add_argument("--results", required=True, type=Path, help="a directory for what is to be collected")
+    p.add_argument("--nodes", type=int, default=1, help="nodes on each server")
+    p.add_argument("--listen", default="0.0.0.0", help="the address to listen on")
+    p.add_argument("--size", type=str.split, default="--accounts 60000000 --orders 940000000 --merchants 1000000 --seed 95".split(),
+                   help="flags for every run of ledgerline bench")
+    p.add_argument("step", choices=STEPS)
+    p.add_argument("rest", nargs=argparse.REMAINDER, help="the step's own arguments")
+    return p.parse_args()
+
+
+class Machine:
+    def __init__(self, options):
+        self.o = options
+        self.logs = options.store / "logs"
+        self.logs.mkdir(parents=True, exist_ok=True)
+
+    def background(self, name, *command):
+        with open(self.logs / f"{name}.log", "a") as log:
+            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        (self.o.store / f"{name}.pid").write_text(str(process.pid))
+
+    def pid(self, name):
+        """Returns 0 unless the process that was started under a name still runs."""
+        try:
+            pid = int((self.o.store / f"{name}.pid").read_text())
+            return pid if Path(f"/proc/{pid}/cmdline").read_bytes() else 0
+        except (OSError, ValueError):
+            return 0
+
+    def note(self, text):
+        print(text)
+        with open(self.logs / "events.log", "a") as log:
+            print(f"{time.time():.2f} {text}", file=log)
+
+    def nodes(self):
+        return [(f"node-{i}", FIRST_PORT + 2 * i) for i in range(self.o.nodes)]
+
+    def founders(self):
+        return ",".join(f"{host}:{FIRST_PORT}" for host in self.o.servers[:FOUNDERS])
+
+    def page(self, port, path, timeout=2):
+        with urllib.request.urlopen(f"http://{self.o.servers[self.o.number]}:{port + 1}{path}", timeout=timeout) as reply:
+            return reply.read()
+
+    def status(self):
+        command = [self.o.program, "status", "--json", "--shards", "--timeout", "20s", "--addr", self.founders()]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout or "{}")
+
+    def init(self):
+        """On the first server, once."""
+        (self.o.store / "node-0").mkdir(exist_ok=True)
+        subprocess.run([self.o.program, "init", self.o.store / "node-0"], check=True)
+
+    def start(self, *flags):
+        """Starts whatever is not running on a server, and times the nodes' way to serving their replicas."""
+        o, host, began = self.o, self.o.servers[self.o.number], time.time()
+        for name, port in self.nodes():
+            if not self.pid(name):
+                self.background(
+                    name, o.program, "node", "--name", f"{host}-{port}", "--zone", f"zone-{o.number % ZONES}", "--dir", o.store / name,
+                    "--peers", self.founders(), "--insecure", "--listen", f"{o.listen}:{port}", "--http", f"{o.listen}:{port + 1}",
+                    "--advertise", f"{host}:{port}", "--advertise-http", f"{host}:{port + 1}", *flags)
+        if not self.pid("echo"):
+            self.background("echo", o.program, "bench", "echo", "--listen", f"{o.listen}:{ECHO_PORT}")
+        if not self.pid("samples"):
+            self.background("samples", sys.executable, *sys.argv[:sys.argv.index("start")], "sample")
+        for name, port in self.nodes():
+            while self.pid(name) or time.time() < began + 1:
+                try:
+                    if b"ledgerline_engine_disk_bytes" in self.page(port, "/metrics"):
+                        break
+                except OSError:
+                    pass
+                time.sleep(0.05)
+            else:
+                sys.exit((self.logs / f"{name}.log").read_text()[-500:])
+        self.note(f"started in {time.time() - began:.1f} s")
+
+    def send(self, name, at="0"):
+        """Sends a signal such as TERM, KILL or STOP to the nodes, perhaps at some time. It waits for the end that it causes."""
+        time.sleep(max(float(at) - time.time(), 0))
+        began = time.time()
+        for pid in filter(None, (self.pid(node) for node, _ in self.nodes())):
+            os.kill(pid, signal.Signals["SIG" + name])
+        while name in ("TERM", "KILL") and any(self.pid(node) for node, _ in self.nodes()):
+            time.sleep(0.02)
+        self.note(f"{name} took {time.time() - began:.1f} s")
+
+    def starve(self, percent, seconds):
+        """Takes some percent of the nodes' time away in spells of tens of milliseconds, as a crowded host does."""
+        period, end = 0.05, time.time() + float(seconds)
+        pids = list(filter(None, (self.pid(node) for node, _ in self.nodes())))
+        self.note(f"starved by {percent}% for {seconds} s")
+        while time.time() < end:
+            for what, share in (signal.SIGSTOP, float(percent)), (signal.SIGCONT, 100 - float(percent)):
+                for pid in pids:
+                    os.kill(pid, what)
+                time.sleep(period * share / 100)
+
+    def sample(self):
+        """Prints each second: the time, the machine's ticks as in /proc/stat, and the nodes' ticks and bytes written."""
+        while True:
+            time.sleep(1 - time.time() % 1)
+            ticks = written = 0
+            for pid in filter(None, (self.pid(node) for node, _ in self.nodes())):
+                try:
+                    ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15]))
+                    written += int(Path(f"/proc/{pid}/io").read_text().split()[3])
+                except OSError:
+                    pass  # It has just ended.
+            print(round(time.time()), *Path("/proc/stat").read_text().split()[1:9], ticks, written, flush=True)
+
+    def inspect(self, name, seconds="0"):
+        """Keeps the nodes' metrics, and perhaps a CPU profile of some seconds."""
+        for node, port in self.nodes():
+            (self.logs / f"{name}-{node}.metrics").write_bytes(self.page(port, "/metrics", 10))
+            if int(seconds):
+                (self.logs / f"{name}-{node}.pprof").write_bytes(self.page(port, f"/debug/pprof/profile?seconds={seconds}", int(seconds) + 20))
+
+    def health(self):
+        """Sums up the status. The top merchant is taken to be on its index's largest shard."""
+        status = self.status()
+        names = {node["id"]: node["name"] for node in status.get("nodes", [])}
+        shards = status.get("shards", [])
+        print(f"at {time.time():.0f}: {sum(node['up'] for node in status.get('nodes', []))} of {len(names)} nodes are up,",
+              f"{sum(not s['leader'] for s in shards)} of {len(shards)} shards lack a leader, and",
+              f"{sum(s['healthy_replicas'] < len(s['nodes']) for s in shards)} a replica;", json.dumps(status.get("traffic")))
+        print(json.dumps(status.get("problems", [])[:3])[:600])
+        if listings := [s for s in shards if s.get("index") == "open_by_merchant"]:
+            top = max(listings, key=lambda s: s["bytes"])
+            print(f"the top merchant's shard {top['id']} is led by {names.get(top['leader'])}, among", *map(names.get, top["nodes"]))
+
+    def bench(self, name, scenario, *flags):
+        """Starts this generator's part of a scenario. Its log and its result get the name."""
+        o = self.o
+        flags = [*o.size, "--addr", self.founders(), "--part", f"{o.number + 1}/{o.generators}", "--clients", max(64 // o.generators, 1), *flags]
+        if scenario != "load":
+            flags += ["--loaded", "--state", o.store / "state", "--json", self.logs / f"{name}.json"]
+        self.note(f"{name} begins")
+        self.background(name, o.program, "bench", scenario, *flags)
+
+    def floor(self, *lost):
+        """Prints the value for --floor, without the hosts that are gone."""
+        print(",".join(f"{host}:{ECHO_PORT}" for host in self.o.servers if host not in lost))
+
+    def wait(self, name, seconds="500", lines="1"):
+        """Waits for a scenario to end, and prints the end of its log."""
+        end, log = time.time() + float(seconds), self.logs / f"{name}.log"
+        while self.pid(name) and time.time() < end:
+            time.sleep(0.2)
+        if not self.pid(name):
+            self.note(f"{name} ended at {log.stat().st_mtime:.0f}")
+        print(*log.read_text().splitlines()[-int(lines):], sep="\n")
+
+    def pack(self, pattern="*"):
+        """Puts the logs and results into one archive, in the place of the last."""
+        self.o.results.mkdir(parents=True, exist_ok=True)
+        with tarfile.open(self.o.results / "logs.tar.xz", "w:xz", preset=2) as archive:
+            for path in self.logs.glob(pattern):
+                archive.add(path, path.name)
+        print((self.o.results / "logs.tar.xz").stat().st_size)
+
+
+STEPS = [step.__name__ for step in (
+    Machine.init, Machine.start, Machine.send, Machine.starve, Machine.sample, Machine.inspect, Machine.health,
+    Machine.bench, Machine.floor, Machine.wait, Machine.pack)]
+
+if __name__ == "__main__":
+    arguments = parse()
+    getattr(Machine(arguments), arguments.step)(*arguments.rest)

@@ -1,0 +1,75 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// wideIndex is a node that leads all shards of an empty index, and notes which are asked, by their places.
+type wideIndex struct {
+	forwardingNode
+	mu    sync.Mutex
+	asked []int
+}
+
+const wideShards, firstWideShard = 8, tableShard + 1
+
+func (w *wideIndex) View() *topology.View { return w.view }
+
+func (w *wideIndex) Submit(req *api.NativeRequest, _ func() bool, respond func(*api.NativeReply)) {
+	w.mu.Lock()
+	w.asked = append(w.asked, int(req.Shard-firstWideShard))
+	w.mu.Unlock()
+	respond(&api.NativeReply{Scan: &api.ScanReply{LagMs: new(uint32)}})
+}
+
+func (w *wideIndex) shardsAskedFor(t *testing.T, def *api.IndexDefinition, segment, segments uint32) []int {
+	table := ordersWith("open")
+	index := table.Indexes[0]
+	def.Partition = index.Definition.Partition
+	index.Definition, index.Ranges = def, nil
+	catalog := &api.Delta{Version: 1, Format: version.Known.Newest, Nodes: []*api.Node{{Id: 1}}, Tables: []*api.Table{table}}
+	for i := range uint32(wideShards) {
+		id := firstWideShard + api.ShardID(i)
+		index.Ranges = append(index.Ranges, &api.Range{Shard: id, Start: schema.Segment(i, wideShards).First})
+		catalog.Shards = append(catalog.Shards, &api.Shard{Id: id, PreferredLeader: 1, Members: []*api.Member{{Node: 1}}})
+	}
+	w.view = new(topology.View).Apply(catalog)
+	emptyPools()
+	defer emptyPools()
+	d := New(Config{Local: w, ReadCatalog: func(context.Context, *topology.View) (*topology.View, error) { return w.view, nil }})
+	defer d.Close()
+	page, err := d.Scan(t.Context(), &api.ScanRequest{Table: "orders", Index: "pending", Inexact: true, Segment: segment, Segments: segments})
+	if err != nil || len(page.Cursor) > 0 {
+		t.Fatal(page, err)
+	}
+	slices.Sort(w.asked)
+	return w.asked
+}
+
+func TestASegmentOfAnIndexAsksOnlyTheShardsThatMayHaveItsRows(t *testing.T) {
+	all := []int{0, 1, 2, 3, 4, 5, 6, 7}
+	for _, c := range []struct {
+		def               *api.IndexDefinition
+		segment, segments uint32
+		want              []int
+	}{
+		{&api.IndexDefinition{Unique: true}, 3, 8, []int{3}},
+		{&api.IndexDefinition{Unique: true}, 63, 64, []int{7}},
+		{&api.IndexDefinition{Unique: true}, 1, 3, []int{2, 3, 4, 5}},
+		{&api.IndexDefinition{Unique: true}, 0, 1, all},
+		{&api.IndexDefinition{NoSpreading: true}, 0, 4, []int{0, 1}},
+		{&api.IndexDefinition{}, 3, 8, all},
+	} {
+		if asked := new(wideIndex).shardsAskedFor(t, c.def, c.segment, c.segments); !slices.Equal(asked, c.want) {
+			t.Errorf("segment %d of %d of %v asked shards %v, and not %v", c.segment, c.segments, c.def, asked, c.want)
+		}
+	}
+}

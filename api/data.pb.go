@@ -2148,6 +2148,8 @@ type ScanReply struct {
 	LagMs *uint32 `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// Native protocol only: each row's encoded key, by which the pages of several shards are merged.
 	Keys [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Native protocol only: the most buckets of any value that begins at this index shard, up to the cursor. An older node says 0.
+	Widest uint32 `protobuf:"varint,27,opt,name=widest,proto3" json:"widest,omitempty"`
 	// These two are as in QueryReply.
 	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	StandbyMs   uint32 `protobuf:"varint,26,opt,name=standby_ms,json=standbyMs,proto3" json:"standby_ms,omitempty"`
@@ -2239,6 +2241,13 @@ func (x *ScanReply) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ScanReply) GetWidest() uint32 {
+	if x != nil {
+		return x.Widest
+	}
+	return 0
 }
 
 func (x *ScanReply) GetForgottenMs() uint32 {
@@ -3593,7 +3602,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xa4\x03\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xbc\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -3601,7 +3610,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12\x1a\n" +
 	"\x06lag_ms\x18\x15 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x12\n" +
-	"\x04keys\x18\x16 \x03(\fR\x04keys\x12!\n" +
+	"\x04keys\x18\x16 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06widest\x18\x1b \x01(\rR\x06widest\x12!\n" +
 	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x12\x1d\n" +
 	"\n" +
 	"standby_ms\x18\x1a \x01(\rR\tstandbyMs\x129\n" +

@@ -705,6 +705,7 @@ func (m *ScanReply) CloneVT() *ScanReply {
 	r := new(ScanReply)
 	r.StoppedEarly = m.StoppedEarly
 	r.Count = m.Count
+	r.Widest = m.Widest
 	r.ForgottenMs = m.ForgottenMs
 	r.StandbyMs = m.StandbyMs
 	r.Followed = m.Followed.CloneVT()
@@ -2069,6 +2070,9 @@ func (this *ScanReply) EqualVT(that *ScanReply) bool {
 		return false
 	}
 	if this.StandbyMs != that.StandbyMs {
+		return false
+	}
+	if this.Widest != that.Widest {
 		return false
 	}
 	if len(this.Duplicates) != len(that.Duplicates) {
@@ -4384,6 +4388,13 @@ func (m *ScanReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x9a
 		}
 	}
+	if m.Widest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Widest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.StandbyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyMs))
 		i--
@@ -6272,6 +6283,9 @@ func (m *ScanReply) SizeVT() (n int) {
 	}
 	if m.StandbyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandbyMs))
+	}
+	if m.Widest != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Widest))
 	}
 	if len(m.Duplicates) > 0 {
 		for _, e := range m.Duplicates {
@@ -11267,6 +11281,25 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StandbyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Widest", wireType)
+			}
+			m.Widest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Widest |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

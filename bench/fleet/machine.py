@@ -10,11 +10,12 @@ import sys
 import tarfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ZONES = 3
 # A machine's first node has the first two ports, its second the next two, and so on.
-FIRST_PORT, ECHO_PORT = 7100, 7099
+FIRST_PORT, ECHO_PORT, RESULTS_PORT = 7100, 7099, 7098
 FOUNDERS = 3
 
 
@@ -163,6 +164,8 @@ class Machine:
         flags = [*o.size, "--addr", self.founders(), "--part", f"{o.number + 1}/{o.generators}", "--clients", max(64 // o.generators, 1), *flags]
         if scenario != "load":
             flags += ["--loaded", "--state", o.store / "state", "--json", self.logs / f"{name}.json"]
+        if not self.pid("results"):
+            self.background("results", sys.executable, "-m", "http.server", "--bind", o.listen, "--directory", self.logs, RESULTS_PORT)
         self.note(f"{name} begins")
         self.background(name, o.program, "bench", scenario, *flags)
 
@@ -179,18 +182,27 @@ class Machine:
             self.note(f"{name} ended at {log.stat().st_mtime:.0f}")
         print(*log.read_text().splitlines()[-int(lines):], sep="\n")
 
-    def pack(self, pattern="*"):
-        """Puts the logs and results into one archive, in the place of the last."""
+    def merge(self, name, *generators):
+        """Downloads the parts' results, which are tens of megabytes each, and joins them. The verdict of the audit is in that."""
+        def download(host):
+            return urllib.request.urlretrieve(f"http://{host}:{RESULTS_PORT}/{name}.json", self.o.store / f"{name}-{host}.json")[0]
+        with ThreadPoolExecutor(4) as pool:
+            parts = list(pool.map(download, generators))
+        self.background(name, self.o.program, "bench", "merge", "--seconds", "--json", self.logs / f"{name}-all.json", *parts)
+
+    def pack(self):
+        """Puts the logs, the samples and the joined results into one archive, in the place of the last."""
         self.o.results.mkdir(parents=True, exist_ok=True)
         with tarfile.open(self.o.results / "logs.tar.xz", "w:xz", preset=2) as archive:
-            for path in self.logs.glob(pattern):
-                archive.add(path, path.name)
+            for path in self.logs.iterdir():
+                if path.suffix != ".json" or path.stem.endswith("-all"):
+                    archive.add(path, path.name)
         print((self.o.results / "logs.tar.xz").stat().st_size)
 
 
 STEPS = [step.__name__ for step in (
     Machine.init, Machine.start, Machine.send, Machine.starve, Machine.sample, Machine.inspect, Machine.health,
-    Machine.bench, Machine.floor, Machine.wait, Machine.pack)]
+    Machine.bench, Machine.floor, Machine.wait, Machine.merge, Machine.pack)]
 
 if __name__ == "__main__":
     arguments = parse()

@@ -17,6 +17,8 @@ After that run we asked:
 4. **Does the peak now hold for ten minutes, with a machine killed?** That takes the first cluster again, for at most 180 core-hours.
 5. **If it does not: does it hold with twice the cores,** which is about what [we advise renting](../../docs/capacity.md)? The limit is 290 core-hours.
 
+Once the scan of `by_email` and the stop of a node [had been mended](billion-again.md), there were further questions. They are written there.
+
 ## In short
 
 **On 75 machines of eight cores the peak held for ten minutes: none of 120 million calls failed,** though the top merchant's machine died on the way. On four cores 6.5% failed. **No audit ended.**

@@ -73,12 +73,3 @@ func SplitSpan(table *api.Table, span *api.HashSpan) []*api.HashSpan {
 	}
 	return parts
 }
-
-// RangesOfSpan returns the shards of an index that may have rows whose values' hashes lie in a span. A shard keeps its entries
-// in the order of their values, so any other would pass over all that it has, for each segment of a scan, and find nothing.
-func RangesOfSpan(index *api.Index, span *api.HashSpan) []*api.Range {
-	if def := index.Definition; !def.Unique && !def.NoSpreading {
-		return index.Ranges // A spread value has buckets on other shards than its own.
-	}
-	return index.Ranges[topology.Locate(index.Ranges, span.First) : topology.Locate(index.Ranges, span.Last)+1]
-}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/lookback"
 )
@@ -20,6 +21,31 @@ import (
 
 // askStep is how many times as much a shard is then asked for.
 const askStep = 4
+
+// divideIndex begins with the shards at which the segment's values begin. A shard keeps its entries in the order of their values,
+// and not of their hashes. So any other would pass over all that it has, for each segment, and as a rule find nothing.
+func (s *scan) divideIndex(index *api.Index) {
+	s.span, s.ranges = s.segment, index.Ranges
+	homes := s.ranges[topology.Locate(s.ranges, s.span.First) : topology.Locate(s.ranges, s.span.Last)+1]
+	for _, r := range homes {
+		s.parts = append(s.parts, &scanPart{span: s.span, shard: r.Shard, end: s.at.after})
+	}
+	s.homes = len(homes)
+}
+
+// addBuckets reports whether the homes' replies have passed a value that is spread beyond the parts, and adds those shards.
+// A value's buckets follow its home. That learns of a spread with the first change that uses it, so its lag holds for this too.
+func (s *scan) addBuckets() bool {
+	had, needed := len(s.parts), 0
+	for i, p := range s.parts[:s.homes] {
+		needed = max(needed, i+cmp.Or(int(p.widest), len(s.ranges)))
+	}
+	for len(s.parts) < min(needed, len(s.ranges)) {
+		r := s.ranges[(topology.Locate(s.ranges, s.span.First)+len(s.parts))%len(s.ranges)]
+		s.parts = append(s.parts, &scanPart{span: s.span, shard: r.Shard})
+	}
+	return len(s.parts) > had
+}
 
 // readSmallIndex spares a scan the reading of a large table for a few rows. One page of an index is exact, so if that holds
 // all of it, that is the answer. Otherwise, or if the index does not answer soon and exactly, the result is nil.
@@ -81,7 +107,7 @@ func (s *scan) sortAsInTable(rows []scanRow) {
 // readAmidMoves is readAtOnce, but lacks no row that moves from one shard to another.
 // If the index is too far behind to make sure of that, the page says that it is inexact.
 func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byte, _ error) {
-	if len(s.parts) == 1 || s.order.Local() || version.Lacks(s.View().Format, version.MovedRows) {
+	if len(s.parts) == 1 && len(s.ranges) <= 1 || s.order.Local() || version.Lacks(s.View().Format, version.MovedRows) {
 		return s.readAtOnce(ctx)
 	}
 	margin := lookback.Quick
@@ -110,6 +136,9 @@ func (s *scan) readAtOnce(ctx context.Context) (_ []scanRow, horizon []byte, _ e
 		}
 		if err := s.askInTurns(ctx, short, rows, size); err != nil {
 			return nil, nil, err
+		}
+		if s.addBuckets() {
+			return s.readAtOnce(ctx)
 		}
 		if rows == mostRows && size == s.bytes {
 			break

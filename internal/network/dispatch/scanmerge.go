@@ -36,6 +36,8 @@ type scanPart struct {
 	asked bool
 	// stoppedEarly says that the last reply ended at a limit on work.
 	stoppedEarly bool
+	// widest is that of the last reply.
+	widest uint32
 }
 
 type scanRow struct {
@@ -185,7 +187,7 @@ func (s *scan) askAll(ctx context.Context, parts []*scanPart, rows, size int) er
 	for i, reply := range replies {
 		p := parts[i]
 		p.asked, p.end, p.replyBytes, p.stoppedEarly = true, reply.GetCursor(), reply.SizeVT(), reply.GetStoppedEarly()
-		p.unread = make([]scanRow, len(reply.GetKeys()))
+		p.unread, p.widest = make([]scanRow, len(reply.GetKeys())), reply.GetWidest()
 		for at := range p.unread {
 			p.unread[at] = scanRow{reply.Keys[at], itemAt(reply.Records, at), itemAt(reply.Versions, at)}
 		}

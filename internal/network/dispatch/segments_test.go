@@ -17,6 +17,8 @@ type wideIndex struct {
 	forwardingNode
 	mu    sync.Mutex
 	asked []int
+	// widest is what each of them says.
+	widest uint32
 }
 
 const wideShards, firstWideShard = 8, tableShard + 1
@@ -27,14 +29,13 @@ func (w *wideIndex) Submit(req *api.NativeRequest, _ func() bool, respond func(*
 	w.mu.Lock()
 	w.asked = append(w.asked, int(req.Shard-firstWideShard))
 	w.mu.Unlock()
-	respond(&api.NativeReply{Scan: &api.ScanReply{LagMs: new(uint32)}})
+	respond(&api.NativeReply{Scan: &api.ScanReply{LagMs: new(uint32), Widest: w.widest}})
 }
 
-func (w *wideIndex) shardsAskedFor(t *testing.T, def *api.IndexDefinition, segment, segments uint32) []int {
+func (w *wideIndex) shardsAskedFor(t *testing.T, segment, segments uint32) []int {
 	table := ordersWith("open")
 	index := table.Indexes[0]
-	def.Partition = index.Definition.Partition
-	index.Definition, index.Ranges = def, nil
+	index.Ranges = nil
 	catalog := &api.Delta{Version: 1, Format: version.Known.Newest, Nodes: []*api.Node{{Id: 1}}, Tables: []*api.Table{table}}
 	for i := range uint32(wideShards) {
 		id := firstWideShard + api.ShardID(i)
@@ -51,25 +52,27 @@ func (w *wideIndex) shardsAskedFor(t *testing.T, def *api.IndexDefinition, segme
 		t.Fatal(page, err)
 	}
 	slices.Sort(w.asked)
-	return w.asked
+	return slices.Compact(w.asked)
 }
 
 func TestASegmentOfAnIndexAsksOnlyTheShardsThatMayHaveItsRows(t *testing.T) {
 	all := []int{0, 1, 2, 3, 4, 5, 6, 7}
 	for _, c := range []struct {
-		def               *api.IndexDefinition
-		segment, segments uint32
-		want              []int
+		segment, segments, widest uint32
+		want                      []int
 	}{
-		{&api.IndexDefinition{Unique: true}, 3, 8, []int{3}},
-		{&api.IndexDefinition{Unique: true}, 63, 64, []int{7}},
-		{&api.IndexDefinition{Unique: true}, 1, 3, []int{2, 3, 4, 5}},
-		{&api.IndexDefinition{Unique: true}, 0, 1, all},
-		{&api.IndexDefinition{NoSpreading: true}, 0, 4, []int{0, 1}},
-		{&api.IndexDefinition{}, 3, 8, all},
+		{3, 8, 1, []int{3}},
+		{63, 64, 1, []int{7}},
+		{1, 3, 1, []int{2, 3, 4, 5}},
+		{0, 1, 1, all},
+		{3, 8, 2, []int{3, 4}},
+		{3, 4, 3, []int{0, 1, 6, 7}},
+		{3, 4, wideShards, all},
+		{3, 8, 0, all}, // These are older nodes.
 	} {
-		if asked := new(wideIndex).shardsAskedFor(t, c.def, c.segment, c.segments); !slices.Equal(asked, c.want) {
-			t.Errorf("segment %d of %d of %v asked shards %v, and not %v", c.segment, c.segments, c.def, asked, c.want)
+		w := &wideIndex{widest: c.widest}
+		if asked := w.shardsAskedFor(t, c.segment, c.segments); !slices.Equal(asked, c.want) {
+			t.Errorf("segment %d of %d, with a width of %d, asked shards %v and not %v", c.segment, c.segments, c.widest, asked, c.want)
 		}
 	}
 }

@@ -72,6 +72,17 @@ func (in *Ingester) Width(value []byte) int {
 	return max(in.state.Width(value), in.recalled[string(value)])
 }
 
+// Widest returns the greatest Width among some values.
+func (in *Ingester) Widest(among func(value []byte) bool) int {
+	widest := in.state.Widest(among)
+	for value, width := range in.recalled {
+		if among([]byte(value)) {
+			widest = max(widest, width)
+		}
+	}
+	return widest
+}
+
 // UnloggedMoves returns the moves within a value that scans reflect and the state lacks, in the order in which it will get them.
 func (in *Ingester) UnloggedMoves(value []byte) (moves []*wire.Move) {
 	if in.queue.moving == 0 {

@@ -74,6 +74,8 @@ type Entries interface {
 	Successor(state.Entry) (_ state.Entry, known bool)
 	// Width returns over how many buckets a value is spread. It is no further behind than Scan.
 	Width(value []byte) int
+	// Widest returns the greatest Width among some values.
+	Widest(among func(value []byte) bool) int
 	// Lag returns how far behind Scan may be.
 	Lag() freshness.Lag
 	// LacksLeases reports whether some rows are untrusted only until a source's lease is renewed.

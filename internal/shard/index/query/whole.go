@@ -1,13 +1,16 @@
 package query
 
 import (
+	"bytes"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // ServeScan answers with the next of this shard's own rows, whatever their values and buckets. They are
-// trusted or checked as those of any page are. The caller asks every shard, and merges the answers.
+// trusted or checked as those of any page are. The caller asks every shard that may have some, and merges the answers.
 func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
 	checked, err := s.state.Schema.ScanPlan(scan)
 	if err != nil {
@@ -41,9 +44,16 @@ func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
 				req.Fail(shard.AsError(err))
 				return
 			}
-			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: p.AsScan(&rows.QueryReply, keys, pg.end)}}
+			part := p.AsScan(&rows.QueryReply, keys, pg.end)
+			part.Widest = uint32(s.entries.Widest(func(value []byte) bool { return p.passes(value, pg.end) }))
+			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: part}}
 			s.recycle(pg)
 			s.entries.Confirm(req, reply)
 		})
 	})
+}
+
+// passes reports whether a value's rows, wherever they are, may belong in a scan's page that goes up to some end.
+func (p plan) passes(value, end []byte) bool {
+	return p.Spans(value) && bytes.Compare(schema.EndOfValue(value), p.Lo) > 0 && (end == nil || bytes.Compare(value, end) <= 0)
 }

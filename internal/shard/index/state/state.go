@@ -137,6 +137,17 @@ func (s *State) Width(value []byte) int {
 	return int(s.saved.Spreads[at].Width)
 }
 
+// Widest returns the greatest Width among some values.
+func (s *State) Widest(among func(value []byte) bool) int {
+	widest := 1
+	for _, spread := range s.saved.Spreads {
+		if among(spread.Value) {
+			widest = max(widest, int(spread.Width))
+		}
+	}
+	return widest
+}
+
 // Proposer logs a leader's commands.
 type Proposer struct {
 	state   *State

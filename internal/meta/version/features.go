@@ -89,8 +89,6 @@ const (
 	Attestations Feature = Format6
 	// CountedEntrants has a change say whether its record enters a value, so that a total can be counted amid writes.
 	CountedEntrants Feature = Format6
-	// EarlyGrants lets an index shard grant a claim before it has logged that.
-	EarlyGrants Feature = Format6
 	// EngineReports has a heartbeat say that the storage engine is behind.
 	EngineReports Feature = Format6
 	// ErasInBackups tells a backup how many eras each shard has had.
@@ -155,6 +153,8 @@ const (
 	EarlierCalls Feature = Format7
 	// FeedStarts lets a feed's reader begin at the oldest changes of each of a merged shard's parents.
 	FeedStarts Feature = Format7
+	// ScannedValues lets a stalled replica read its pending values from its records.
+	ScannedValues Feature = Format7
 	// LastDeletes tells an import that is resumed late since when a shard has deleted nothing.
 	LastDeletes Feature = Format7
 	// OfflineSamples lets an import look at the records of an offline table.

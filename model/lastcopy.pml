@@ -38,6 +38,8 @@ active [2] proctype learner() {
   :: d_step { !givenUp[0] && applied[me] < committed && applied[me] < length[me] -> applied[me]++ }
   /* The catalog hears of a promotion from the leader, or from the replica itself. */
   :: d_step { !givenUp[0] && committed >= promotion(me) || knowsVoter(me, me) -> joined[me] = true }
+  /* A give-up that would leave no member counts one as joined, although it was never promoted (catalog/giveup.go). */
+  :: d_step { givenUp[0] && !givenUp[me] && (givenUp[other(me)] || !joined[other(me)]) -> joined[me] = true }
   :: d_step { givenUp[0] && !alone[me] -> givenUp[me] = true }
 #ifndef NO_FETCH
   :: d_step { givenUp[0] && !givenUp[other(me)] && length[me] < length[other(me)] -> length[me] = length[other(me)] }

@@ -81,15 +81,14 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if _, _, err := a.checkSurvivors(ctx, b.Host, view, lost, req.IfNoLoss); err != nil {
 		return nil, err
 	}
-	var heard map[api.NodeID]catalog.Heard
-	var damaged []api.ReplicaID
+	var heard, left map[api.NodeID]catalog.Heard
 	err = a.watchSilence(ctx, b.Host, lost, func(context.Context) (err error) {
 		if err := checkNotRevoked(); err != nil {
 			return err
 		}
 		view = b.Host.View()
 		// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
-		heard, damaged, err = a.checkSurvivors(ctx, b.Host, view, lost, req.IfNoLoss)
+		heard, left, err = a.checkSurvivors(ctx, b.Host, view, lost, req.IfNoLoss)
 		return err
 	})
 	if err != nil {
@@ -109,7 +108,8 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	}
 	all := catalog.WithUnrecorded(view, lost, heard)
 	all.Replicas = append(all.Replicas, recorded.GetGivenUp()...)
-	return &api.GiveUpReply{NodesTold: uint32(told), Risks: catalog.Risks(view, all, damaged...), Recorded: recorded != nil}, nil
+	risks := catalog.Risks(catalog.WithLastCopies(view, all, left), all, catalog.Damaged(left)...)
+	return &api.GiveUpReply{NodesTold: uint32(told), Risks: risks, Recorded: recorded != nil}, nil
 }
 
 // order tells the nodes and then the catalog, whose reply is nil if it is down. Each of them refuses if it has heard
@@ -183,17 +183,16 @@ func (s *Server) revocationCheck(ctx context.Context, host Host, code string) (c
 }
 
 // checkSurvivors refuses a give-up that the nodes which are left could not go on by, or must not.
-// It returns what the catalog's nodes among them say, and their damaged replicas.
+// It returns what the catalog's nodes among them say, and what all do.
 func (a admin) checkSurvivors(ctx context.Context, host Host, view *topology.View, lost *wire.Lost, ifNoLoss bool,
-) (heard map[api.NodeID]catalog.Heard, damaged []api.ReplicaID, err error) {
-	var left map[api.NodeID]catalog.Heard
+) (heard, left map[api.NodeID]catalog.Heard, err error) {
 	var wg sync.WaitGroup
 	wg.Go(func() { left = a.inspectAll(ctx, host, view, lost) })
 	heard, err = a.checkCatalogRemains(ctx, host, view, lost)
 	if wg.Wait(); ifNoLoss && err == nil {
 		err = refuseIfLossy(view, lost, left)
 	}
-	return heard, catalog.Damaged(left), cmp.Or(catalog.RefuseCopies(view, left), err)
+	return heard, left, cmp.Or(catalog.RefuseCopies(view, left), err)
 }
 
 // checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The give-up cannot be taken back,

@@ -44,6 +44,8 @@ type Report struct {
 	Removed []api.ReplicaID `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The joining members that the shard's log has made voters.
 	Joined []api.ReplicaID `protobuf:"varint,22,rep,packed,name=joined,proto3" json:"joined,omitempty"`
+	// This joining replica has no leader, and has all that the shard held when it was added.
+	Filled bool `protobuf:"varint,731,opt,name=filled,proto3" json:"filled,omitempty"`
 	// The present and former members that the leader knows to be given up, and the catalog does not.
 	GivenUp []api.ReplicaID `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
@@ -178,6 +180,13 @@ func (x *Report) GetJoined() []api.ReplicaID {
 		return x.Joined
 	}
 	return nil
+}
+
+func (x *Report) GetFilled() bool {
+	if x != nil {
+		return x.Filled
+	}
+	return false
 }
 
 func (x *Report) GetGivenUp() []api.ReplicaID {
@@ -709,7 +718,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc3\b\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xdc\b\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -722,7 +731,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05index\x18\a \x01(\v2\x1c.ledgerline.wire.IndexReportR\x05index\x12<\n" +
 	"\vconsistency\x18\x0f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12'\n" +
 	"\aremoved\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12%\n" +
-	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
+	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12\x17\n" +
+	"\x06filled\x18\xdb\x05 \x01(\bR\x06filled\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
 	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12 \n" +
 	"\vunconfirmed\x18\x17 \x01(\bR\vunconfirmed\x12/\n" +

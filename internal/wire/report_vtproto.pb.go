@@ -34,6 +34,7 @@ func (m *Report) CloneVT() *Report {
 	r.SettledVersion = m.SettledVersion
 	r.Base = m.Base.CloneVT()
 	r.Index = m.Index.CloneVT()
+	r.Filled = m.Filled
 	r.WaitingDamaged = m.WaitingDamaged
 	r.Unconfirmed = m.Unconfirmed
 	r.Demoted = m.Demoted
@@ -440,6 +441,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.HasMajority != that.HasMajority {
 		return false
 	}
+	if this.Filled != that.Filled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -762,6 +766,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Filled {
+		i--
+		if m.Filled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HasMajority {
 		i--
@@ -1772,6 +1788,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasMajority {
+		n += 3
+	}
+	if m.Filled {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3019,6 +3038,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasMajority = bool(v != 0)
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Filled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Filled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

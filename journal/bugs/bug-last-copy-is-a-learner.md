@@ -13,7 +13,10 @@ It never campaigned, so the shard had no leader.
 
 Our first try failed 14 of the test's 16 seeds. The learner's group still had a voter that the catalog had dropped, and that was in no give-up which the learner had seen. It now gives such voters up, as a voter does.
 
-**Still waiting** is a last copy that the catalog lists as joining. No give-up takes a table's last voters in that case, since the copy may be incomplete. `extract` reads its records.
+**A last copy that is still joining** went on waiting, since it might be incomplete. But it can tell: one that has applied its own addition has all that the shard held then, and a prefix of the rest, like any voter that lags.
+From data format 7 it says so while it has no leader, and a give-up that would leave no other counts it as joined. The rule above does the rest, and the model holds with that step added.
+One that has yet to be filled has nothing to serve, so the voters are still kept in case a disk turns up. The cost is one field of a report.
+`TestAShardGoesOnFromANewcomerThatWasNeverPromotedOnlyIfThatIsFilled` failed before, and `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining` was the expected failure.
 
 **Tests.** `TestALastCopyThatHasMissedItsPromotionServes`, `TestWhichReplicaWithoutAVoteGoesOnAlone` with a planted bug, and `model/lastcopy.pml`.
 

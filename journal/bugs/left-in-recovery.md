@@ -28,6 +28,6 @@ Two rules of 0.1.0 that shortened such waits had lost writes. So we keep no new 
 | A partner reboots, or most witnesses die, during a planned stop | [Two trials](bug-waits-of-a-planned-stop.md) failed, one with two leaders in a term. | `TestAMajorityServesBesideAPlannedStop` |
 | A reboot beside the dead outgoing voter of a move | A trial spared that answer in a sealed group, and ended the wait. But `moves.pml`, which has no seal there, breaks with that rule. [Fixed since](bug-60-zone-lost-during-a-move.md), with that seal in the model. | None |
 | Old replicas wait for a later one that they have given up (restore 810282) | In a trial its node answered that it had nothing, which ended the wait. But that lets two disks with 5 entries pass over a running one with 50. | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` |
-| A table's last copy is still joining | It has never had a vote, so nothing bounds what it lacks. No trial was made. | `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining` |
+| A table's last copy is still joining | It has never had a vote, so nothing bounds what it lacks. [Fixed since](bug-last-copy-is-a-learner.md), if it has been filled. | None |
 | A split loses its parent at the cutover | Two histories, which the test plays: the parent took a last write, or none. | `TestChildrenServeThoughTheirParentIsLostAtTheCutover` |
 | A stale disk that is over half full is not rebuilt | The only room is that of the shelved replica, which in the test is the last copy of a write. | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` |

@@ -52,7 +52,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Restores of different ages | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` | |
 | A restored disk is over half full | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` | |
 | A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
-| A range of keys is out for good | `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining`, `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
+| A range of keys is out for good | `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
 | A unique rebuild waits for a record | `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` | |
 | A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction`* | The wait of feeds |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |

@@ -252,3 +252,51 @@ func TestAGiveUpReachesAReplicaThatADamagedForerunnerKeepsFromBeingMade(t *testi
 	m.boot()
 	w.settle("after the give-up")
 }
+
+// The newcomer has been filled, and is cut off from its shard before it is promoted. Then all the voters are lost.
+// One that has yet to be filled must not stand in for them, since their disks may turn up.
+func TestAShardGoesOnFromANewcomerThatWasNeverPromotedOnlyIfThatIsFilled(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 9; seed++ {
+		filled, rebooted := seed%3 != 0, seed%3 == 2
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		d := &smallDisk{world: w, shard: w.makeOneShard()}
+		w.rest()
+		d.leader = w.truths[d.shard].leader().machine
+		d.write(api.WriteRequest_PUT, 0, 3)
+		var last *machine
+		w.atStepOfMove(d.shard, w.othersThan(d.leader)[0], 1, func(to *machine) { last = to })
+		isLearner := func() bool {
+			learns := func(m *api.Member) bool { return m.Node == last.disk.node }
+			_, group, _ := last.process.stored(d.shard)
+			return slices.ContainsFunc(group.GetLearners(), learns)
+		}
+		if filled {
+			w.await("the copy", isLearner)
+		}
+		last.parted = d.shard
+		w.sleep(6 * time.Second)
+		if len(w.view.Shard(d.shard).Joining) == 0 || isLearner() != filled {
+			t.Fatalf("seed %d: the newcomer is at another step", seed)
+		}
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == d.shard })
+		w.truths[d.shard].forked = true
+		if rebooted {
+			last.reboot()
+			w.sleep(2 * time.Second)
+		}
+		w.giveUpReplicas(d.shard, func(m *machine) bool { return m != last })
+		w.sleep(2 * time.Second)
+		if givenUp := slices.ContainsFunc(w.view.Shard(d.shard).Members, (*api.Member).GetGivenUp); !filled && givenUp {
+			t.Errorf("seed %d: the voters are given up for an empty replica", seed)
+		}
+		if filled && !w.leadsAndAnswers(d.shard, last) {
+			t.Errorf("seed %d: the last copy does not serve", seed)
+		}
+		last.parted = 0
+		w.settle("afterwards")
+		if err := d.get(2); err != nil {
+			t.Errorf("seed %d: a read gets %v", seed, err)
+		}
+	}
+}

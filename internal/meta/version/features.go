@@ -131,6 +131,8 @@ const (
 
 // The features of format 7.
 const (
+	// FilledJoiners lets a give-up go on from a last copy that had yet to be promoted.
+	FilledJoiners Feature = Format7
 	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
 	LastingCursors Feature = Format7
 	// ClockSteps has the catalog keep the last jumps of the cluster's time, for backups that have not seen them.

@@ -97,7 +97,8 @@ func surplus(s *api.ShardStatus) int {
 			voters--
 		}
 	}
-	return int(s.HealthyReplicas) - (voters/2 + 1)
+	// A joiner counts as healthy from its promotion on, a moment before the catalog hears of that.
+	return min(int(s.HealthyReplicas), voters) - (voters/2 + 1)
 }
 
 // brokenLinks returns the pairs of a shard's nodes of which one reaches the other only by way of a third.

@@ -52,3 +52,15 @@ func hasMajorityWithout(members []*api.NodeStatus, stopped *api.NodeStatus) bool
 		return len(reached) > len(members)/2
 	})
 }
+
+// The catalog hears of a promotion only once that is sealed. Until then its shard has four healthy voters, and lists one of them as joining.
+func TestAShardInTheMiddleOfAMoveSparesOnlyOneNode(t *testing.T) {
+	s := &api.Shard{Joining: []api.ReplicaID{4}}
+	for id := range api.NodeID(4) {
+		s.Members = append(s.Members, &api.Member{Replica: api.ReplicaID(id + 1), Node: id + 1, Leaving: id == 0})
+	}
+	spare := NewMargins(&api.StatusReply{Shards: []*api.ShardStatus{{Shard: s, HealthyReplicas: 4}}})
+	if !spare.Take(2) || spare.Take(3) {
+		t.Error("it does not spare exactly one of the two voters that stay")
+	}
+}

@@ -203,7 +203,9 @@ func checkRoomWithout(view *topology.View, n *api.Node, wanted int) *api.Error {
 
 // tendNodes notes who has gone away or come back, and forgets replaced stores.
 func (l *leader) tendNodes(e *edit) {
-	l.noteDrained(e)
+	if l.noteDrained(e); l.roll.isWaking() {
+		return
+	}
 	for _, n := range l.ahead.Nodes() {
 		switch absence := l.noteAbsence(e, n); {
 		case n.State == api.Node_ACTIVE && absence >= l.awayAfter():

@@ -160,7 +160,7 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 			next.Origin.LastStampMs = max(t.Origin.LastStampMs, cutUs/1000+schema.MaxClockLead.Milliseconds())
 		}
 		if following != nil { // The results by which retries are recognized are in the other cluster.
-			next.Changes, next.PromotedCutMs = t.Standby.Changes, cutUs/1000
+			next.Changes, next.PromotedCutMs = cmp.Or(t.Changes, t.Standby.Changes), cutUs/1000
 			next.TakenIds = idtime.Spans(next.TakenIds).Add(0, l.term.ClusterTime().UnixMilli())
 			next.NameFreedMs = max(next.NameFreedMs, lastStampMs)
 		}

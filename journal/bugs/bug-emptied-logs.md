@@ -27,5 +27,7 @@ Such a run now ends in order too, and a segment that shrinks while it is read is
 A follower that is behind may need a snapshot. A rotation that takes its time over the files can restart a node more than once.
 
 **Not covered.** A rotation while the nodes are stopped, a crash between the emptying and the end of the flush, and entries that a start has read from the log and not yet applied. All count as damage, as before.
+`TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` is the expected failure for the first. An orderly stop could leave what `Store.Rewrite` saves under a name that no rotation matches.
+We did not build that: a start that adopted such a file from an earlier stop would forget votes and entries in silence.
 
 **Tests.** `TestNodesGoOnAfterAllTheirLogsAreEmptied`, on real processes under load and with a power cut afterwards, failed before. `TestARewrittenLogHasAllThatItsStateLacks` covers the log alone.

@@ -58,7 +58,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
-| All logs are emptied at once | `TestNodesGoOnAfterAllTheirLogsAreEmptied` | |
+| Logs are emptied while most nodes are stopped | `TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` | While they start |
 | Pages that wait for a locked record crowd out others | None | It takes some 3,400 waiting rows a second, and is not staged yet. |
 | A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
 | `chown` after a crash | `TestAChownAfterAPowerCutMakesNoCopy` | |

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // damage rewrites the files of a node that match a pattern.
@@ -258,6 +259,21 @@ func TestNodesThatAreStoppedJustAfterTheirLogsWereEmptiedGoOn(t *testing.T) {
 	}
 	l.restart(a, b, c)
 	l.recovers(b)
+}
+
+// Each node's state has all that it had applied. But its votes and its last entries were only in the log.
+func TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped(t *testing.T) {
+	l := newLab(t, 3, 100)
+	for _, node := range []int{a, b, c} {
+		l.Terminate(node)
+		l.damage(node, "log/*.log", func([]byte) []byte { return nil })
+	}
+	l.restart(a, b, c)
+	var stalled error
+	if l.probe(15*time.Second) == 0 {
+		stalled = errors.New("no read is answered")
+	}
+	xfail.Known(t, "logs that are emptied while most nodes are stopped stop their shards", stalled)
 }
 
 // As logrotate's copytruncate does, one file after another. Only the nodes' memory then has their votes and their last entries.

@@ -22,3 +22,14 @@ which fits the cause.
 until a summary follows, since the frame may have had its vote, its meta or its last entry. And one bad sector takes several small frames. So each frame would need a short summary
 (term, vote, last entry, a checksum of the meta) of every log that the last few kilobytes have touched, in a new kind of record. That is a cost on every write, for two rare faults at once.
 Summaries of only the touched logs, every few milliseconds, would narrow the second but not close it.
+
+**Two trials,** in the test's scene at ten moments of the crash. The table counts the runs in which a shard stayed down.
+
+| Trial | Damage 50 and 150 ms before the crash | 5 and 15 ms before |
+|---|--:|--:|
+| None | 9 | 4 |
+| Each batch also summarizes the logs that the batch before had touched | 6 | 1 |
+| All logs are summarized at each tick, and not once a second | 0 | 5 |
+
+The first fails since a log that no later batch touches still has no summary behind the gap. The second only narrows the window, and under this light load wrote a third more log.
+Neither was kept: each costs every busy node something, for two independent faults within one second, and neither closes it.

@@ -33,6 +33,8 @@ At first a bound node took only an era that followed the very version that it ha
   A copy [does not start](../bugs/bug-backup-beside-its-original.md) beside an original that answers.
 - A voter that the catalog has dropped asks every member when it reboots, even beside a current majority. That is more than it needs. `TestADroppedVoterDoesNotWaitForALearnerThatIsDown` is expected to fail.
 - A forked disk counts stores that have been replaced since as its silent allies, and waits if that makes a tie. The two histories: they are gone, or they run behind a cut and have taken writes. `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` is expected to fail.
+  A trial let a tie go to the side whose catalog has a leader. That ended the wait, and the other tests of forks passed. But the node sees the same if its ally is only cut off from it, and it then sets aside
+  a store with the later writes, which waiting would have kept in service. So it was undone.
 
 ## Tests that the rule changed
 

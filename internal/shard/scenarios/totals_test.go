@@ -275,3 +275,34 @@ func TestALongSpellingOfASummedNumberIsNotCopiedIntoADelete(t *testing.T) {
 	commit.Release()
 	orders.total(deleting.token()).totals(1, "2")
 }
+
+// abandonTotals leaves watches of merchant 1 at its first bucket, as its totals do while another bucket is down.
+func (x build) abandonTotals(n int) {
+	first := x.bucket(doc(`"merchant":1`), 0)
+	for range n {
+		opens := &wire.Bucket{Opens: true, Query: &api.QueryRequest{Match: doc(`"merchant":1`), Count: true, Total: true}}
+		x.submit(first, &wire.Request{Op: &wire.Request_Bucket{Bucket: opens}}).code()
+	}
+}
+
+func TestAbandonedTotalsCostNoOtherTotalItsWatch(t *testing.T) {
+	for name, c := range map[string]struct{ before, after int }{"many watches": {5000, 0}, "many entrants": {2000, 200}} {
+		t.Run(name, func(t *testing.T) {
+			eitherWay(t, fourShards, func(s *scenario, orders build) {
+				s.openAllWorth(20, "2")
+				orders.spread(4).succeeds()
+				s.Run(time.Second)
+				orders.abandonTotals(c.before)
+				opening := s.Hold(answered(func(r *wire.Request) bool { return r.GetBucket().GetOpens() }))
+				total := orders.total()
+				s.Run(moment)
+				for i := range c.after {
+					s.openWorth(fmt.Sprint("new", i), "3").succeeds()
+				}
+				s.Run(tick)
+				opening.Release()
+				total.totals(20, "40")
+			})
+		})
+	}
+}

@@ -30,7 +30,7 @@ type total struct {
 func (sc *scan) beginTotal() {
 	sc.total = &total{lo: sc.plan.Lo, hi: sc.plan.Hi}
 	w := sc.plan.watch
-	if w != nil && !sc.server.watches.close(w) {
+	if w != nil && !sc.server.watches.take(w) {
 		sc.req.Fail(sc.server.watchLost())
 		return
 	}

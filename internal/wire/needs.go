@@ -120,5 +120,8 @@ func (r *Request) Rows() int {
 	if r.GetBucket() != nil {
 		return 1
 	}
+	if r.GetRead().GetWaits() {
+		return 0
+	}
 	return len(r.GetRead().GetKeys())
 }

@@ -41,7 +41,7 @@ With a fixed gate the lane stays full, and admission, which counts requests, ref
 So it narrows only if lookups are what keeps the lane behind.
 
 A second outside test then closed the gate with 60 pages a second that waited for a locked record, and another table's pages on that lane were refused. So each table has a gate of its own
-(`TestReadsThatAreStuckHoldUpNoOtherTablesPages`). Beyond about 3,400 stuck rows a second, the costly pages of the same table on that lane still wait and are refused.
+(`TestReadsThatAreStuckHoldUpNoOtherTablesPages`). Beyond about 3,400 stuck rows a second, the costly pages of the same table on that lane still waited, [until such reads gave up their holds](../bugs/bug-locked-record-closes-the-gate.md).
 
 **The crowd.** We were wrong three times here.
 

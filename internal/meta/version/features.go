@@ -155,7 +155,9 @@ const (
 	FeedStarts Feature = Format7
 	// ScannedValues lets a stalled replica read its pending values from its records.
 	ScannedValues Feature = Format7
-	// LastDeletes tells an import that is resumed late since when a shard has deleted nothing.
+	// HeldReads lets a base shard say that a page's read waits for a record, and so is no load.
+	HeldReads Feature = Format7
+	// LastDeletes tells an import that is resumed late since when a record has not been deleted.
 	LastDeletes Feature = Format7
 	// OfflineSamples lets an import look at the records of an offline table.
 	OfflineSamples Feature = Format7

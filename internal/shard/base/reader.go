@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -14,6 +15,10 @@ import (
 
 // A reply of many records ends with the one that passes this size.
 const maxReplyBytes = 1 << 20
+
+// A page's read keeps other pages from its table's gate (sched/gate.go) until it is answered. So one that waits for a record for
+// longer than a healthy transaction takes says so, and is sent again without that hold.
+const yieldAfter = 20 * time.Millisecond
 
 // follower serves only the fetches of token holders.
 type follower struct{ *machine }
@@ -77,6 +82,13 @@ func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows 
 		req.Reserve(l.term.Rand(), reply.SizeVT()) // If there is no room to keep the answer, this refuses the request.
 	default:
 		req.Reply(reply)
+	}
+	if req.GetRead().GetYields() && !req.Answered() {
+		l.term.After(yieldAfter, func() {
+			if !req.Answered() {
+				req.Reply(&wire.Reply{Result: &wire.Reply_Read{Read: &wire.ReadReply{Held: true}}})
+			}
+		})
 	}
 }
 

@@ -32,6 +32,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
@@ -380,6 +381,7 @@ func (s *Server) readRecords(req *shard.Request, p plan, read *wire.Read, done f
 func (s *Server) readRecordsBy(table *api.Table, req *shard.Request, p plan, read *wire.Read, done func(*wire.ReadReply)) {
 	to := schema.RecordShard(table, read.Keys[0])
 	here := &wire.Read{Keys: read.Keys, Build: read.Build, RecordBytes: read.RecordBytes}
+	here.Yields = version.Has(s.env.View().Format, version.HeldReads)
 	if n := slices.IndexFunc(read.Keys, func(key []byte) bool { return schema.RecordShard(table, key) != to }); n > 0 {
 		here.Keys = read.Keys[:n]
 	}
@@ -421,6 +423,12 @@ func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.R
 		case reply.Error != nil && p.hedges:
 		case reply.Error != nil:
 			req.Fail(reply.Error)
+		case reply.GetRead().GetHeld():
+			if !req.Answered() {
+				again := read.CloneVT()
+				again.Yields, again.Waits = false, true
+				s.readAt(req, p, to, again, gone, done)
+			}
 		case req.Reserve(s.env.Rand(), reply.SizeVT()):
 			// To look into a record of many fields takes far longer than to fetch it.
 			s.env.Share(req, func() {

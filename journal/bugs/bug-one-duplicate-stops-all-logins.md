@@ -18,4 +18,10 @@ that cannot be indexed still hold the whole rebuild up.
 **A trial for unindexable records.** The rebuild's scan passed over them. The index then served, but gave one email two owners:
 a record whose long key made its entry too large had it, and one with a short key could claim it.
 `TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` shows that. Passing over only the records that have no valid value would
-not do so. It was not built, since the index would be ready with a gap, and the catalog would have to go on listing them.
+not do so. 
+**Records without a value are passed over since.** A list or a map in an indexed field, or a value that is too long for any key, is nothing that a login could name or a sign-up could take.
+So the gap shows in no answer, and the rebuild's scan goes on (`PassesOver`). That needs no new format. The catalog does not list them, since it would have to wait for every scan's last report first:
+`index verify` does, a write that keeps such a value is `invalid`, and a resharding fails over it and says so. `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` was the expected failure.
+
+**Still open** are records that hold a value: one of 3 KB or more beside a long key, two at one path, or the sound elements of a bad list (`TestAUniqueRebuildPassesOverNoRecordThatHasAValue`).
+To serve beside those, the index would have to keep values that have no entry, and hear when they are let go.

@@ -54,7 +54,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A restored disk is over half full | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` | |
 | A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
 | A range of keys is out for good | `TestAGiveUpGoesOnFromALastCopyThatIsStillJoining`, `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
-| A unique rebuild waits for a record | `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` | |
+| A unique rebuild waits for a record | `TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` | Two values at one path, and lists for `each` |
 | A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction`* | The wait of feeds |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |

@@ -196,6 +196,13 @@ func (x *Index) AppendEntries(entries []Entry, buffer *[]byte, doc record.Doc, k
 	return entries, nil
 }
 
+// HasNoValue reports whether a record is unindexable, and has nothing that a query could name or another record could take.
+// That is not so if it has a long key, two values at one path, or a list of which some elements may be sound.
+func (x *Index) HasNoValue(doc record.Doc) bool {
+	_, withoutKey := x.Entries(doc, nil)
+	return withoutKey != nil && x.each < 0 && (!x.nested || x.findNested(doc, make([]record.Value, len(x.names))) == nil)
+}
+
 // appendKeyed adds an entry that has only its key so far. It leaves room for so many more bytes in the buffer.
 func (x *Index) appendKeyed(entries []Entry, buffer *[]byte, values []record.Value, recordKey []byte, room int,
 ) ([]Entry, error) {

@@ -91,8 +91,10 @@ func (s *backfills) rescanIfMended(now time.Duration) {
 func (s *backfills) isUnindexable(b *build, listed *api.Unindexable) bool {
 	l := s.leader
 	key, err := schema.ExactKey(l.table, listed.Key)
-	if err == nil {
-		_, err = b.schema.Entries(l.read(key).Record, key)
+	if err != nil {
+		return true
 	}
-	return err != nil
+	doc := l.read(key).Record
+	_, err = b.schema.Entries(doc, key)
+	return err != nil && !s.Backfilled(b.Build).PassesOver(doc)
 }

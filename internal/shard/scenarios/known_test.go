@@ -107,23 +107,6 @@ func TestASessionsTokenDoesNotTellWhichChildHasItsWrites(t *testing.T) {
 	s.expect(session.String() == kept, "the session's token differs from that of its last write, which could so be accepted")
 }
 
-func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {
-	s := begin(t)
-	s.signUp("ann", "a@x").succeeds()
-	s.put("bob", `"email":["a list"]`).succeeds()
-	restore := s.home("bob").BackUp()
-	s.delete("bob").succeeds()
-	x := s.ready(unique("email"))
-	restore()
-	x.expectLost(true)
-	x = x.rebuild()
-	var waits error
-	if s.Run(time.Minute); !x.covered() {
-		waits = errors.New("its shard does not report that it could serve")
-	}
-	xfail.Known(t, "a unique rebuild waits for unindexable records", waits)
-}
-
 func TestANewLeaderBoundsItsLagBesideASilentSource(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(openOrders())
@@ -136,7 +119,7 @@ func TestANewLeaderBoundsItsLagBesideASilentSource(t *testing.T) {
 	xfail.Known(t, "a page's lag can be unknown", unknown)
 }
 
-// This is why that rebuild waits. Such a record may hold a value that another could claim.
+// A unique rebuild waits for such a record, since it holds a value that another could claim.
 func TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue(t *testing.T) {
 	s := begin(t)
 	holder, email := strings.Repeat("h", 900), strings.Repeat("e", 3500)
@@ -151,6 +134,7 @@ func TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue(t *testing.T) {
 		x.finish()
 	}
 	s.signUp("ann", email).gets(api.Error_INDEX_NOT_READY)
+	xfail.Known(t, "a unique rebuild waits for an unindexable record that has a value", s.signUp("bob", "b@x").failsWithin(timeout))
 }
 
 // To go by the child that has kept more would accept this token.

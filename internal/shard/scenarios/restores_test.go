@@ -1,10 +1,12 @@
 package scenarios
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 )
 
@@ -337,7 +339,7 @@ func TestAUniqueRebuildWaitsForUnindexableRecordsThatHaveComeBackToBeMended(t *t
 		}
 	}
 	s.signUp("ann", "a@x").succeeds()
-	setAll(ids, `"email":["a list"]`)
+	setAll(ids, `"email":"`+strings.Repeat("e", schema.MaxEntryKeyBytes-4)+`"`) // It is too large only together with the key.
 	restore := s.home("ann").BackUp()
 	setAll(ids, `"name":"none"`)
 	x := s.ready(unique("email"))

@@ -84,3 +84,53 @@ func TestAnUnindexableRecordCanBeMendedOrDeletedDuringTheBuild(t *testing.T) {
 	emails.Paused = false
 	emails.becomes(api.Index_BUILDING).finish().lookUp("a@x").shows("ann")
 }
+
+// rebuiltBeside returns the rebuild of a unique index, after a restore has brought back Bob's record from before that index.
+func (s *scenario) rebuiltBeside(def *api.IndexDefinition, bob string) build {
+	s.put("bob", "%s", bob).succeeds()
+	restore := s.home("bob").BackUp()
+	s.delete("bob").succeeds()
+	x := s.ready(def)
+	restore()
+	x.expectLost(true)
+	return x.rebuild()
+}
+
+func TestAUniqueRebuildServesBesideARecordThatItCannotIndex(t *testing.T) {
+	for name, email := range map[string]string{
+		"a list": `["b@x"]`, "a map": `{"home":"b@x"}`, "too long for any key": `"` + strings.Repeat("b", schema.MaxEntryKeyBytes+1) + `"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.signUp("ann", "a@x").succeeds()
+			emails := s.rebuiltBeside(unique("email"), `"email":`+email).finish()
+			emails.lookUp("a@x").shows("ann")
+			emails.lookUp("b@x").shows()
+			s.signUp("cat", "b@x").succeeds()
+
+			s.put("bob", `"email":%s,"n":1`, email).gets(api.Error_INVALID)
+			s.signUp("bob", "b@x").gets(api.Error_DUPLICATE)
+			s.signUp("bob", "bob@x").succeeds()
+			emails.lookUp("bob@x").shows("bob")
+		})
+	}
+}
+
+func TestAUniqueRebuildPassesOverNoRecordThatHasAValue(t *testing.T) {
+	each := unique("email")
+	each.Each = "email"
+	for name, c := range map[string]struct {
+		def *api.IndexDefinition
+		bob string
+	}{
+		"two at one path":     {unique("mail.home"), `"mail.home":"a@x","mail":{"home":"b@x"}`},
+		"one sound of a list": {each, `"email":["b@x",{"home":"c@x"}]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			x := s.rebuiltBeside(c.def, c.bob)
+			s.Run(10 * time.Second)
+			s.expect(!x.covered(), "the index could serve")
+		})
+	}
+}

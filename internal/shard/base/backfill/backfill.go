@@ -20,10 +20,12 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -53,6 +55,12 @@ type Build struct {
 	ShardOf func(e schema.Entry, stored *wire.Stored) api.ShardID
 	// CountsMistyped says that the cluster's data format can hold that count.
 	CountsMistyped bool
+}
+
+// PassesOver reports whether the build may become ready without an unindexable record, which a restore has brought back.
+// Logins and sign-ups wait for the rebuild of a unique index, and such a record bears on none of them.
+func (b *Build) PassesOver(doc record.Doc) bool {
+	return topology.MustEnforce(b.Index) && b.Schema.HasNoValue(doc)
 }
 
 // Shard is what a Backfiller needs of its leader.

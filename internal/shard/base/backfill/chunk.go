@@ -190,6 +190,7 @@ func (d *delivery) noteLeftOut(table *api.Table, key []byte, doc record.Doc, uni
 		}
 	}
 	switch mistyped := d.build.Schema.CheckTypes(nil, doc); {
+	case unindexable != nil && d.build.PassesOver(doc):
 	case unindexable != nil, mistyped != nil && d.build.Strict:
 		list(&p.Unindexable, cmp.Or(unindexable, mistyped))
 	case mistyped != nil && d.build.CountsMistyped:

@@ -291,7 +291,7 @@ type Error struct {
 	Cut bool `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
 	// With CONDITION_FAILED, for a single write with if_absent: a token that covers the write of the record which is there.
 	Token string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
-	// With that token, if the record was asked for: the shard has deleted no record after this version. From format 7 on.
+	// With that token, if the record was asked for: the record has not been deleted after this version. From format 7 on.
 	NoDeleteAfter *uint64 `protobuf:"varint,13,opt,name=no_delete_after,json=noDeleteAfter,proto3,oneof" json:"no_delete_after,omitempty"`
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.

@@ -20,11 +20,14 @@ Any other write to the shard, a logged refusal or a new leader made a gap in tho
 But only a delete makes a written record absent. So from format 7 the shard's refusal also says after which LSN it has deleted nothing, and an absent line is put if that is from before the batch.
 Each replica keeps that LSN in memory, and takes its start for a delete. The cases "busy" and "changed" of the test failed before.
 
-**Still open.** Lines stay in doubt if their shard has deleted something, as by expiry, or was split, or has restarted after other writes. So do those whose records others have written. They are named, and the command fails.
+One delete still put all of a shard's absent lines in doubt. So a replica now keeps 1,024 such LSNs, by the key's hash, and after n deletes a line is in doubt with a chance of 1 − e^(−n/1024).
+The case "deleted" failed before that: it left out six lines, and now only the one that was really deleted. To list the last deletes exactly would take more memory, and end all at once when the list is full.
+
+**Still open.** Lines stay in doubt if their shard has deleted many records, as by expiry, or was split, or has restarted after other writes. So do those whose records others have written. They are named, and the command fails.
 Two histories leave the same shard once it has forgotten the results: line 1 was written and deleted while line 4 never arrived, or the reverse.
 Only a note that lasts until the import returns would tell them apart. That is a second kind of result, which splits and merges must carry and nobody may ever come to delete. It is not built.
 
-**Cost.** A resumed batch first sends one refused delete for each key, and two if its ids are forgotten. A replica keeps one more number in memory.
+**Cost.** A resumed batch first sends one refused delete for each key, and two if its ids are forgotten. A replica that has deleted anything keeps 8 KiB more in memory.
 
 ## A retry overtook an earlier line
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -56,7 +57,8 @@ func TestAnImportThatIsResumedLateGoesByItsRecords(t *testing.T) {
 		inDoubt, absent []int64
 	}{
 		"undisturbed": {},
-		"deleted":     {"delete deleted id=1", []int64{1, 4, 5, 6, 7, 8}, []int64{1, 4, 5, 6, 7, 8}},
+		"deleted":     {"delete deleted id=1", []int64{1}, []int64{1}},
+		"purged":      {"delete purged id=1", []int64{1, 4, 5, 6, 7, 8}, []int64{1, 4, 5, 6, 7, 8}},
 		"changed":     {"update changed id=1 --set by=shop", []int64{1}, nil},
 		"busy":        {"put busy id=-1 by=shop", nil, nil},
 	} {
@@ -69,16 +71,19 @@ func TestAnImportThatIsResumedLateGoesByItsRecords(t *testing.T) {
 			if test.meanwhile != "" {
 				s.ok(test.meanwhile, "")
 			}
+			if table == "purged" {
+				deleteFirstBatch(s, c, table)
+			}
 			inDoubt := resume()
 			if !slices.Equal(inDoubt, test.inDoubt) {
 				t.Errorf("the ids %v are in doubt", inDoubt)
 			}
-			if table == "deleted" { // Line 1 was written and deleted. The shard would be the same had that been line 4.
+			if table == "purged" { // Line 1 was written and deleted. The shard would be the same had that been line 4.
 				var leftOut error
 				if slices.Contains(inDoubt, arriving) {
 					leftOut = errors.New("a line that never arrived is in doubt")
 				}
-				xfail.Known(t, "an import that is resumed late beside deletes leaves lines out", leftOut)
+				xfail.Known(t, "an import that is resumed late beside many deletes leaves lines out", leftOut)
 			}
 			for id := range int64(lateLines) {
 				switch get := fmt.Sprintf("get %s id=%d", table, id); {
@@ -91,6 +96,30 @@ func TestAnImportThatIsResumedLateGoesByItsRecords(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// deleteFirstBatch deletes more records than a shard can tell apart.
+func deleteFirstBatch(s shell, c *client.Client, table string) {
+	var left []int64
+	for id := range int64(firstBatch) {
+		left = append(left, lateLines+id)
+	}
+	for deadline := time.Now().Add(3 * time.Minute); len(left) > 0; {
+		var deletes []*api.WriteRequest
+		for _, id := range left[:min(len(left), 256)] {
+			requestID := schema.NewRequestID(time.Now(), rand.Uint64()).Bytes()
+			deletes = append(deletes, &api.WriteRequest{Table: table, Op: api.WriteRequest_DELETE, Key: record.Doc{}.With("id", record.Int(id)), RequestId: requestID})
+		}
+		for i, answer := range c.BulkWrite(s.Context(), deletes, nil) {
+			if answer != nil && answer.Error == nil || answer.GetError().GetCode() == api.Error_NOT_FOUND {
+				continue
+			} else if time.Now().After(deadline) {
+				s.Fatalf("a delete gets %v", answer)
+			}
+			left = append(left, left[i])
+		}
+		left = left[len(deletes):]
 	}
 }
 

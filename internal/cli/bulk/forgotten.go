@@ -18,7 +18,7 @@ import (
 //
 //   - A record that is as its key's last line has it needs none of those lines.
 //   - A record whose version is from before the round has had none.
-//   - An absent record has had none if its shard has deleted nothing since the round began.
+//   - An absent record has had none if its shard knows that it has not been deleted since the round began.
 //   - Each write takes the next LSN of its shard. If every LSN since the round began is the version of some record, nothing has
 //     been written over or deleted since. A line that is not in its record was then never written.
 //

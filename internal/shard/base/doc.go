@@ -60,6 +60,7 @@
 //
 //	idempotency.go   the results of recent requests
 //	retries.go       telling what has become of a request id
+//	deletes.go       telling since when a key has not been deleted
 //	tokenuse.go      when a token of DynamoDB may be used again
 //	receipts.go      the results of the cluster that a standby has followed
 //	packs.go         storing many results in one row

@@ -90,8 +90,7 @@ type machine struct {
 	// Shards whose ids have the same remainder share a place. Not replicated: it only saves reads.
 	lastMutation [mutationHints]api.LSN
 	openedAt     api.LSN
-	// Likewise no record was deleted after lastDelete, or after openedAt.
-	lastDelete api.LSN
+	deletes      lastDeletes
 
 	// tail is nil unless somebody follows the change feed here.
 	tail *captured.Tail
@@ -284,7 +283,8 @@ func (m *machine) store(c *wire.Commit) {
 			m.state.LastKey = bytes.Clone(c.Key)
 		}
 	case wire.Commit_DELETE:
-		m.state.Rows, m.lastDelete = m.state.Rows-1, m.state.Lsn
+		m.state.Rows--
+		m.deletes.note(c.Key, m.state.Lsn)
 	}
 	if c.HadPatch {
 		m.state.Patches--

@@ -41,6 +41,9 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [A filtered exact scan of long lists held its lane](bug-long-lists-hold-a-lane.md)
+- [Pages that waited for a locked record crowded out their table's others](bug-locked-record-closes-the-gate.md)
+- [Abandoned totals of a spread value failed other totals](bug-abandoned-totals-pile-up.md)
 - [A dead relay failed the pages of a hot value whose own shards all served](dead-relay-fails-a-healthy-value.md)
 - [Two answers that an index's definition changed in silence](bug-sum-and-scan-leads.md)
 - [One stalled base shard failed healthy pages, despite the extensions](bug-stalled-shard-fails-healthy-pages.md)
@@ -107,6 +110,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Overlapping unique lists deadlocked](bug-unique-lists-deadlock.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
 - [`index verify` denied that a local index exists](bug-verify-denies-a-local-index.md)
+- [A cancelled shadow's new leader held up a sign-up](bug-cancelled-shadow-holds-a-claim.md)
 - [Permits for early grants stalled a unique index](bug-permits-stall-a-unique-index.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
 - [A replica that had missed a whole build stopped all sign-ups](bug-replica-that-missed-a-build.md)

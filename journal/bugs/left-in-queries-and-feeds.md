@@ -16,9 +16,12 @@ from one that never will. Either version of the record could so be a wrong answe
 
 **A unique index without its majority cannot be dropped.** Its shard may be cut off and still deny lookups, so the table must go on
 claiming values there. [Each miss would need a lease or a round trip](../features/dropping.md#why-a-drop-cannot-end-during-the-partition).
+A later trial built the first half: the shard denied a login only while some source's lease held, so that a drop could wait the leases out. A shard that cannot commit gets no lease,
+so with one disk full and one node dead no unknown email could be denied. That failed `TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestALoginAtAStandstillIsDeniedOnlyIfNoUndecidedCommandBearsOnIt`
+and `TestABusyUniqueIndexDeniesLoginsAtAStandstill`. By reading, neither could one beside the only shard of a small table, once that has stalled. So it traded a stall of a rare command for stalls of logins, and was dropped.
 
 **A merge that waits for one parent holds the others' writes.** [A fix was modelled](../cluster/resharding-tables.md#what-is-left).
-It changes who decides a cutover, and its model breaks at a restore of the child.
+It changes who decides a cutover, and needs more rules for each restore that we modelled.
 
 **The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
 just like one that has taken it and is about to die. `watch` therefore [keeps its last MiB](bug-watch-cursor-passes-its-pipe.md)

@@ -125,6 +125,9 @@ Three runs of 150 s, on five nodes that shared four cores, with `--rate 500`. Ev
   It would be safe if the child's log alone decided a merge, and those waited for its word. That adds a round to every cutover, and we did not build it.
   [A model of it](merge-lift.pml) holds only without restores. A child that is set back to before its decision calls off a merge for which an index shard has cut over, and the parent then takes writes that the index never hears of.
   Today's lasting fence rules that out, so the design also needs a rule for a child that may have forgotten.
+  [A second model](merge-lift-restored.pml) has that: such a child pulls every fence again, and calls nothing off by itself. It still broke over a call-off that was under way, until a pull voided those.
+  It then holds, unless the parent that has lifted its fence is set back too: the child then serves without a write that indexes and backups have. That would need a further rule.
+  So would the catalog, whose cutover nothing can take back. None of it is built.
 - A dormant parent cannot fill its child again, and no command reads it. It is deleted when the operator gives the child's records up.
 - One of 900 schedules that end in a loss fails (seed 735912). A parent is given up whole, and its child goes on with an unfinished copy, whose results count as expired. One of those had an id from a clock that was ahead,
   so a new id from a right clock is refused as too old, which the simulation forbids. No answer is wrong, and it ends within 15 s. The child cannot tell that id from one whose result it has dropped. We have left the check as it is.

@@ -196,7 +196,7 @@ func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
 		var rows []schema.Entry
 		if accepted && o.rowsOf != nil {
 			rows = o.rowsOf.RowsInTable(p, stored.Record, key)
-			accepted = len(rows) > 0
+			accepted, examined = len(rows) > 0, examined+max(len(rows)-1, 0) // A filter may refuse all the entries of a long list.
 		}
 		if accepted {
 			accepted, err = p.Accepts(stored.Record)

@@ -1,11 +1,15 @@
 package scenarios
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func eachOf(field string, shards uint32) *api.IndexDefinition {
@@ -104,4 +108,24 @@ func TestAScanHasARecordOnceUnderEachElement(t *testing.T) {
 		}
 		s.expect(len(keys) == 6, "with full %v, the scan has %q", checked, keys)
 	}
+}
+
+func TestAFilteredExactScanOfLongListsStopsEarly(t *testing.T) {
+	s := begin(t)
+	var tags []string
+	for i := range schema.MaxElements {
+		tags = append(tags, fmt.Sprint(i))
+	}
+	for _, id := range s.neighbours("ann", 100) {
+		s.put(id, `"tags":[%s]`, strings.Join(tags, ",")).succeeds()
+	}
+	x, none := s.ready(eachOf("tags", 1)), &api.Condition{Field: "n", Op: api.Condition_EQ, Value: record.Int(1)}
+	scan := &api.ScanRequest{Index: x.Name, RowsOf: schema.NewIndex(s.table, x.Definition).RowsIdentity(), Filter: none}
+	pages := 0
+	for ; pages == 0 || len(scan.Cursor) > 0; pages++ {
+		page := s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Scan{Scan: scan}}).succeeds().reply.GetScan()
+		s.expect(len(page.Records) == 0, "the filter passes %d rows", len(page.Records))
+		scan.Cursor = page.Cursor
+	}
+	s.expect(pages == 13, "25,600 entries were made in %d turns, and a turn may make 2,048", pages)
 }

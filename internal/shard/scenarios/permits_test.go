@@ -12,14 +12,15 @@ import (
 
 func permit(r *wire.Request) bool { return r.GetPermit() }
 
-// busyEmails returns a unique index that has had so many claims that 0.2.0 would ask for permits.
-func (s *scenario) busyEmails() build {
-	emails := s.ready(unique("email"))
+func (s *scenario) busyEmails() build { return s.ready(unique("email")).signUpMany() }
+
+// signUpMany gives a unique index so many claims that 0.2.0 would ask for permits.
+func (x build) signUpMany() build {
 	for i := range 20 {
-		s.signUp(fmt.Sprint("user", i), fmt.Sprint(i, "@x")).succeeds()
+		x.signUp(fmt.Sprint("user", i), fmt.Sprint(i, "@x")).succeeds()
 	}
-	s.Run(3 * tick)
-	return emails
+	x.Run(3 * tick)
+	return x
 }
 
 // logPermit does for Ann's shard what a leader of 0.2.0 did.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // twoIndexes has the open orders, which are read much, and all orders by their state, which are read little.
@@ -121,4 +122,19 @@ func TestAFollowersFeedDoesNotRevealAClose(t *testing.T) {
 	x.home("ann").Crash()
 	x.whose(true, written).waits(moment)
 	x.expect(x.byState.intents() == 0, "the scenario needs a follower to have sent the close")
+}
+
+// The new leader has logged a close that is still hidden, and cannot know that. So it may not take over its predecessor's lag.
+func TestANewLeaderReportsNoLagForAPageThatMayShowAHiddenClose(t *testing.T) {
+	x := withTwoIndexes(t)
+	x.hideClose()
+	x.Run(2 * tick)
+	x.Hold(of(x.home("ann"), of(x.byState.shard(), changes)))
+	x.byState.shard().FailOver()
+	page := &call{scenario: x.scenario}
+	open := &wire.Request{Op: &wire.Request_Query{Query: &api.QueryRequest{Match: doc(`"open":true`)}}}
+	x.byState.shard().Submit(open, 400*time.Millisecond, func(reply *wire.Reply) { page.reply = reply })
+	page.shows("bob")
+	x.orders.list().shows("ann", "bob")
+	x.expect(page.reply.GetQuery().LagMs == nil, "a page with a lag of %v lacks an order that a later page shows as open", page.lag())
 }

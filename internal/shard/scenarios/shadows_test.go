@@ -64,3 +64,27 @@ func TestAVerificationWaitsUntilTheShardHasHeardThatItsIndexIsReady(t *testing.T
 	x.becomes(api.Index_READY)
 	inspection.succeeds()
 }
+
+// Ann's shard has let the shadow go, and so can tell nothing of her entry there. Bob's has yet to hear that it is cancelled.
+func TestACancelledShadowsNewLeaderHoldsUpNoSignUp(t *testing.T) {
+	s := begin(t)
+	old := s.ready(unique("email"))
+	shadow := s.define(unique("email"))
+	shadow.Replaces = old.Build
+	shadow.becomes(api.Index_BUILDING).finish().signUpMany()
+	s.signUp("ann", "a@x").succeeds()
+	s.Run(tick)
+	s.home("bob").View = s.View()
+	shadow.shard().Crash()
+	shadow.becomes(api.Index_DROPPING)
+	s.Run(3 * time.Second)
+	s.signUp("ann", "new@x").succeeds()
+	bob, other := s.signUp("bob", "a@x").waits(moment), s.signUp(s.neighbours("bob", 1)[0], "b@x").waits(moment)
+	retiring := s.Hold(commits(shadow.shard()))
+	shadow.shard().Elect()
+	s.Run(moment)
+	retiring.Release()
+	s.Run(tick)
+	other.succeedsAtOnce()
+	bob.succeedsAtOnce()
+}

@@ -58,6 +58,8 @@ type Claims struct {
 	unlogged int
 	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
 	waiting map[string][]*waiter
+	// awaitingSources has the claims that may be waiting for a source, and those of them that were answered since the last tick.
+	awaitingSources []*shard.Request
 }
 
 type waiter struct {
@@ -91,12 +93,24 @@ func (c *Claims) place(req *shard.Request, claim *wire.Intent, pausesLeft int) {
 		// The claim must not wait, for the shard's confirmation may be waiting for the end of its attempt.
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the machines of unique index %q have rebooted, and it has yet to catch up with every shard of its table", c.state.Index.Name))
 	case c.permits.Delays(req, func() { c.Place(req, claim) }):
+		c.awaitingSources = append(c.awaitingSources, req)
 	case len(c.state.Rivals(claim)) > 0:
 		// A rival may have let the value go, or may never have committed, and only its shard knows.
 		rivals := c.state.Rivals(claim)
+		c.awaitingSources = append(c.awaitingSources, req)
 		c.ingest.CatchUpUnlogged(req, rivals, func() { c.judge(req, claim, rivals) })
 	default:
 		c.propose(req, claim)
+	}
+}
+
+// Tick grants the claims that came before a redundant build had logged its retirement. The sources that they wait for may have let it go.
+func (c *Claims) Tick() {
+	c.awaitingSources = slices.DeleteFunc(c.awaitingSources, (*shard.Request).Answered)
+	if c.state.RetiredAsRedundant() {
+		for _, req := range c.awaitingSources {
+			c.Place(req, req.GetIntent())
+		}
 	}
 }
 

@@ -86,7 +86,7 @@ func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows 
 	if req.GetRead().GetYields() && !req.Answered() {
 		l.term.After(yieldAfter, func() {
 			if !req.Answered() {
-				req.Reply(&wire.Reply{Result: &wire.Reply_Read{Read: &wire.ReadReply{Held: true}}})
+				req.Reply(&wire.Reply{Result: &wire.Reply_Read{Read: &wire.ReadReply{Lsn: l.state.Lsn, Held: true}}})
 			}
 		})
 	}

@@ -23,4 +23,5 @@ A rule that spares that answer held in three scopes of the model. It was left ou
 
 **The outgoing voter.** The model now has that seal, and a move that is called off. With those it holds for the plain rule: of a sealed joint group, a voter does without one other's answer unless both stay.
 It holds with the old disk at a voter that stays, at the newcomer and at the one that leaves. It breaks under `-DNO_SEALED_PROMOTION`, which is how the first try had failed, and under `-DNO_MOVER`.
+`-DANY_COPY` holds too, but its 44 million states no longer fit the 8 GB of `model/check`, which now runs it without the last write.
 `TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup` was the expected failure. In its new form it failed at 14 of the first 20 seeds without the fix. The simulation no longer excuses any wait as `NeedlessInJoint`.

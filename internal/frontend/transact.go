@@ -12,7 +12,7 @@ import (
 )
 
 func (r records) Transact(ctx context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
-	b, err := r.authorizeParts(ctx, auth.NeedsOf(req, nil), req.SizeVT())
+	b, err := r.authorizeParts(ctx, schema.CheckWriteParts(req), auth.NeedsOf(req, nil), req.SizeVT())
 	if err != nil {
 		return nil, limits.TurnAway(err, req.GetRetry)
 	}
@@ -26,17 +26,17 @@ func (r records) Transact(ctx context.Context, req *api.TransactRequest) (*api.T
 }
 
 func (r records) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
-	b, err := r.authorizeParts(ctx, auth.NeedsOf(nil, req), req.SizeVT())
+	b, err := r.authorizeParts(ctx, schema.CheckParts(len(req.Gets)), auth.NeedsOf(nil, req), req.SizeVT())
 	if err != nil {
 		return nil, err
 	}
 	return passAuthorized(ctx, r.Server, b, (*gateway.Gateway).TransactGet, req)
 }
 
-// authorizeParts refuses a whole transaction, of some size, if the caller lacks the right for any part.
-func (r records) authorizeParts(ctx context.Context, needs []auth.Need, size int) (b *Backend, err error) {
-	if refusal := schema.CheckParts(len(needs)); refusal != nil {
-		err = refusal
+// authorizeParts refuses a whole transaction, of some size, if its parts are miscounted or the caller lacks the right for any.
+func (r records) authorizeParts(ctx context.Context, miscount *api.Error, needs []auth.Need, size int) (b *Backend, err error) {
+	if miscount != nil {
+		err = miscount
 	}
 	for i := 0; i < len(needs) && err == nil; i++ {
 		b, _, err = r.authorize(ctx, needs[i].Table, needs[i].Right)

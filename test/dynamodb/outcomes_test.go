@@ -130,6 +130,36 @@ func (r *rig) tokenForOtherItems(t *testing.T) {
 	xfail.Known(t, "a token for another table", taken(put(named, "elsewhere", "second")))
 }
 
+// The token's holder has a key that the table's types allow, which may then be that of an item. It has room beside 100 items.
+func (r *rig) tokenHolders(t *testing.T) {
+	must(exec.CommandContext(t.Context(), localtest.Binary(t), "table", "create", "letters", "--key", "pk", "--type", "pk=text:1",
+		"--addr", r.Addresses()[0], "--certs", r.CertsDir(), "--timeout", "1m").Output())
+	put := func(token, table string, keys ...item) error {
+		call := &dynamodb.TransactWriteItemsInput{ClientRequestToken: &token}
+		for _, key := range keys {
+			call.TransactItems = append(call.TransactItems, types.TransactWriteItem{Put: &types.Put{TableName: &table, Item: key}})
+		}
+		_, err := r.TransactWriteItems(t.Context(), call)
+		return err
+	}
+	var digits, hundred []item
+	for _, digit := range "0123456789abcdef" {
+		digits = append(digits, item{"pk": s(string(digit))})
+	}
+	for i := range 100 {
+		hundred = append(hundred, item{"pk": s("hundred"), "sk": n(i)})
+	}
+	if err := errors.Join(put("one", "letters", item{"pk": s("x")}), put("all", "letters", digits...), put("full", "shop", hundred...)); err != nil {
+		t.Error(err)
+	}
+	for token, err := range map[string]error{
+		"one": put("one", "letters", item{"pk": s("y")}), "all": put("all", "letters", item{"pk": s("y")}),
+		"full": put("full", "shop", item{"pk": s("beside a hundred"), "sk": n(0)}),
+	} {
+		t.Run(token, func(t *testing.T) { wantCode(t, err, "IdempotentParameterMismatchException") })
+	}
+}
+
 func (r *rig) lateStream(t *testing.T) {
 	create, first := plainTable("streamed"), &heldBack{rig: r}
 	must(r.CreateTable(t.Context(), create))

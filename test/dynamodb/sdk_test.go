@@ -123,6 +123,7 @@ func TestTheGoSDK(t *testing.T) {
 	t.Run("transactions that only check", r.onlyChecks)
 	t.Run("a guessed token", r.guessedToken)
 	t.Run("a token for other items", r.tokenForOtherItems)
+	t.Run("a token beside short keys and many items", r.tokenHolders)
 	t.Run("an increment whose replies are lost", r.lostReplies)
 	t.Run("a late try of DeleteTable", r.lateDelete)
 	t.Run("late tries for a table that is gone", r.lateForNoTable)

@@ -42,9 +42,17 @@ func CheckParts(count int) *api.Error {
 	return nil
 }
 
+// CheckWriteParts is CheckParts for writes. A token's holders come on top, but at most one for each other part.
+func CheckWriteParts(req *api.TransactRequest) *api.Error {
+	if own := len(ownWrites(req)); int(req.GetTokenHolders()) <= own {
+		return CheckParts(own)
+	}
+	return CheckParts(len(req.Writes))
+}
+
 // PlaceWrites checks all of a transaction that does not depend on the stored records, and finds each of those.
 func PlaceWrites(tables Tables, req *api.TransactRequest) ([]Place, *api.Error) {
-	if refusal := checkWhole(req); refusal != nil {
+	if refusal := cmp.Or(checkWhole(req), CheckWriteParts(req)); refusal != nil {
 		return nil, refusal
 	}
 	var nodes Nodes
@@ -63,7 +71,7 @@ func PlaceWrites(tables Tables, req *api.TransactRequest) ([]Place, *api.Error) 
 
 // CheckTransaction refuses a transaction that no tables would take.
 func CheckTransaction(req *api.TransactRequest) *api.Error {
-	if refusal := cmp.Or(checkWhole(req), CheckParts(len(req.Writes))); refusal != nil {
+	if refusal := cmp.Or(checkWhole(req), CheckWriteParts(req)); refusal != nil {
 		return refusal
 	}
 	var nodes Nodes
@@ -127,6 +135,9 @@ func (n *Nodes) Add(w *api.WriteRequest) error {
 
 // PlaceGets is PlaceWrites for a transactional get.
 func PlaceGets(tables Tables, req *api.TransactGetRequest) ([]Place, *api.Error) {
+	if refusal := CheckParts(len(req.Gets)); refusal != nil {
+		return nil, refusal
+	}
 	return placeAll(tables, req.Gets, func(table *api.Table, get *api.GetRequest) ([]byte, error) {
 		return ExactKey(table, get.Key)
 	})
@@ -135,9 +146,6 @@ func PlaceGets(tables Tables, req *api.TransactGetRequest) ([]Place, *api.Error)
 func placeAll[Part interface{ GetTable() string }](
 	tables Tables, parts []Part, keyOf func(*api.Table, Part) ([]byte, error),
 ) ([]Place, *api.Error) {
-	if refusal := CheckParts(len(parts)); refusal != nil {
-		return nil, refusal
-	}
 	places, hashes := make([]Place, len(parts)), make([]uint64, len(parts))
 	for i, part := range parts {
 		table, refusal := tables(part.GetTable())

@@ -25,7 +25,7 @@ func (d *Dispatcher) Transact(ctx context.Context, req *api.TransactRequest) (*a
 // checkSize names the part that takes a transaction past the size of a request.
 func checkSize(req *api.TransactRequest) *api.Error {
 	const framingBytes = 8 // for each part, and as many times that for the rest of the request
-	if refusal := schema.CheckParts(len(req.Writes)); refusal != nil {
+	if refusal := schema.CheckWriteParts(req); refusal != nil {
 		return refusal
 	}
 	size := framingBytes * api.MaxTransaction

@@ -117,17 +117,3 @@ func (d dynamoBackend) RequestRetention() time.Duration { return d.server.Reques
 func (d dynamoBackend) CatalogVersion() uint64 { return d.server.backend.Load().Gateway.View().Version }
 
 func (d dynamoBackend) Format() uint32 { return d.server.backend.Load().Gateway.View().Format }
-
-// OldestWritable returns the oldest table that serves and that the caller may write to, or nil.
-func (d dynamoBackend) OldestWritable(ctx context.Context) (oldest *api.Table) {
-	b, rights, err := d.server.authorize(ctx, auth.AllTables, api.Grant_NONE)
-	if err != nil {
-		return nil
-	}
-	for _, t := range b.Gateway.View().Tables() {
-		if !t.Restoring && !t.Dropping && t.Standby == nil && rights.Allow(t.Name, api.Grant_WRITE) && (oldest == nil || t.Id < oldest.Id) {
-			oldest = t
-		}
-	}
-	return oldest
-}

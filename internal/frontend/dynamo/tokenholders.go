@@ -2,7 +2,6 @@ package dynamo
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -37,17 +36,6 @@ func (x *transaction) addTokenHolders(req *api.TransactRequest) {
 		if key, short := t.keyOfToken(x.token); !short || !t.hasPartAt(key, req.Writes) {
 			req.Writes = append(req.Writes, &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_CHECK, Key: key, Condition: always})
 			req.TokenHolders++
-		}
-	}
-	// Calls that share no table meet in the oldest one that their caller may write to.
-	if common, ok := x.backend.(interface {
-		OldestWritable(context.Context) *api.Table
-	}); ok && len(held) > 0 {
-		if t := (table{Table: common.OldestWritable(x.ctx)}); t.Table != nil && !held[t.Name] {
-			if key, short := t.keyOfToken(x.token); !short || !t.hasPartAt(key, req.Writes) {
-				req.Writes = append(req.Writes, &api.WriteRequest{Table: t.Name, Op: api.WriteRequest_CHECK, Key: key, Condition: always})
-				req.TokenHolders++
-			}
 		}
 	}
 }

@@ -44,7 +44,7 @@ func CheckParts(count int) *api.Error {
 
 // CheckWriteParts is CheckParts for writes. A token's holders come on top, but at most one for each other part.
 func CheckWriteParts(req *api.TransactRequest) *api.Error {
-	if own := len(ownWrites(req)); int(req.GetTokenHolders()) <= own+1 {
+	if own := len(ownWrites(req)); int(req.GetTokenHolders()) <= own {
 		return CheckParts(own)
 	}
 	return CheckParts(len(req.Writes))

@@ -24,6 +24,7 @@ func TestRepliesFromAGlobalIndex(t *testing.T) {
 	t.Run("a reply is one reading", r.oneReading)
 	t.Run("a name with a dot is no path", r.dottedNames)
 	t.Run("spellings of a key that an index takes for one value", r.spelledKeys)
+	t.Run("an open range keeps to the kind of its value", r.rangesOfKinds)
 }
 
 func withToken(token string) func(*dynamodb.Options) {

@@ -111,7 +111,7 @@ func (tests keyTests) bound(q *api.QueryRequest, k keySchema) error {
 		if hash {
 			match = match.With(name, test.values[0])
 		} else {
-			equal = test.bound(q, equal, name)
+			equal = test.bound(q, equal, name, k.typeOf(name) == "")
 		}
 	}
 	if q.Match = match; left > 0 {
@@ -121,7 +121,10 @@ func (tests keyTests) bound(q *api.QueryRequest, k keySchema) error {
 }
 
 // bound narrows a query's range, given the sort attributes before this one, and returns those with this one.
-func (test keyTest) bound(q *api.QueryRequest, equal record.Doc, name string) record.Doc {
+//
+// Values of different kinds have no order in a condition, but have one in a key: booleans, numbers, text, bytes.
+// So if the attribute may have any kind, an open range ends where the kind of its value does.
+func (test keyTest) bound(q *api.QueryRequest, equal record.Doc, name string, anyKind bool) record.Doc {
 	with := func(v record.Value) record.Doc { return slices.Clip(equal).With(name, v) }
 	least, most := with(test.values[0]), with(test.values[len(test.values)-1])
 	switch test.op {
@@ -129,10 +132,31 @@ func (test keyTest) bound(q *api.QueryRequest, equal record.Doc, name string) re
 		q.Prefix = least
 	case api.Condition_LT, api.Condition_LE:
 		q.Upper = &api.Bound{Fields: most, Exclusive: test.op == api.Condition_LT}
+		if edge, ok := lowerEdges[test.values[0].Kind()]; ok && anyKind {
+			q.Lower = &api.Bound{Fields: with(edge.value), Exclusive: edge.exclusive}
+		}
 	case api.Condition_GT, api.Condition_GE:
 		q.Lower = &api.Bound{Fields: least, Exclusive: test.op == api.Condition_GT}
+		if edge, ok := upperEdges[test.values[0].Kind()]; ok && anyKind {
+			q.Upper = &api.Bound{Fields: with(edge.value), Exclusive: edge.exclusive}
+		}
 	default:
 		q.Lower, q.Upper = &api.Bound{Fields: least}, &api.Bound{Fields: most}
 	}
 	return least
 }
+
+// kindEdge is where the keys of one kind of value begin or end.
+type kindEdge struct {
+	value     record.Value
+	exclusive bool
+}
+
+var (
+	lowerEdges = map[record.Kind]kindEdge{
+		record.KindNumber: {record.Bool(true), true}, record.KindText: {record.Text(""), false}, record.KindBytes: {record.Bytes(nil), false},
+	}
+	upperEdges = map[record.Kind]kindEdge{
+		record.KindBool: {record.Bool(true), false}, record.KindNumber: {record.Text(""), true}, record.KindText: {record.Bytes(nil), true},
+	}
+)

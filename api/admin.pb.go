@@ -784,7 +784,9 @@ type FollowBackup struct {
 	// The Role's present epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Without cuts.
-	Following     *Following `protobuf:"bytes,2,opt,name=following,proto3" json:"following,omitempty"`
+	Following *Following `protobuf:"bytes,2,opt,name=following,proto3" json:"following,omitempty"`
+	// The cluster was promoted from the backup's cluster, which has not taken over from it since. From data format 7 on.
+	UndoesTrial   bool `protobuf:"varint,3,opt,name=undoes_trial,json=undoesTrial,proto3" json:"undoes_trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *FollowBackup) GetFollowing() *Following {
 		return x.Following
 	}
 	return nil
+}
+
+func (x *FollowBackup) GetUndoesTrial() bool {
+	if x != nil {
+		return x.UndoesTrial
+	}
+	return false
 }
 
 // Promote lets a standby's tables take writes, or those of a demoted cluster again.
@@ -3810,10 +3819,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"skipSample\x12!\n" +
 	"\fstrict_build\x18w \x01(\bR\vstrictBuild\x12\x1a\n" +
 	"\bfollower\x188 \x01(\x06R\bfollowerB\b\n" +
-	"\x06change\"\\\n" +
+	"\x06change\"\x7f\n" +
 	"\fFollowBackup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
-	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\"\xa7\x01\n" +
+	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\x12!\n" +
+	"\fundoes_trial\x18\x03 \x01(\bR\vundoesTrial\"\xa7\x01\n" +
 	"\aPromote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

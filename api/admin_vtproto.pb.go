@@ -329,6 +329,7 @@ func (m *FollowBackup) CloneVT() *FollowBackup {
 	r := new(FollowBackup)
 	r.Epoch = m.Epoch
 	r.Following = m.Following.CloneVT()
+	r.UndoesTrial = m.UndoesTrial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2058,6 +2059,9 @@ func (this *FollowBackup) EqualVT(that *FollowBackup) bool {
 		return false
 	}
 	if !this.Following.EqualVT(that.Following) {
+		return false
+	}
+	if this.UndoesTrial != that.UndoesTrial {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4316,6 +4320,16 @@ func (m *FollowBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndoesTrial {
+		i--
+		if m.UndoesTrial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Following != nil {
 		size, err := m.Following.MarshalToSizedBufferVT(dAtA[:i])
@@ -7469,6 +7483,9 @@ func (m *FollowBackup) SizeVT() (n int) {
 		l = m.Following.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UndoesTrial {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10075,6 +10092,26 @@ func (m *FollowBackup) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoesTrial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndoesTrial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -413,6 +413,13 @@ func (m *Table) CloneVT() *Table {
 		}
 		r.Definitions = tmpContainer
 	}
+	if rhs := m.PromotedIdsAhead; rhs != nil {
+		tmpContainer := make([]*TimeSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PromotedIdsAhead = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -491,6 +498,13 @@ func (m *Following) CloneVT() *Following {
 		}
 		r.Cuts = tmpContainer
 	}
+	if rhs := m.IdsAhead; rhs != nil {
+		tmpContainer := make([]*TimeSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IdsAhead = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -553,6 +567,11 @@ func (m *Promotion) CloneVT() *Promotion {
 	r.Place = m.Place
 	r.CutUs = m.CutUs
 	r.DemotedUs = m.DemotedUs
+	if rhs := m.OwnKeys; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OwnKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1879,6 +1898,23 @@ func (this *Table) EqualVT(that *Table) bool {
 	if this.ExtendsLeases != that.ExtendsLeases {
 		return false
 	}
+	if len(this.PromotedIdsAhead) != len(that.PromotedIdsAhead) {
+		return false
+	}
+	for i, vx := range this.PromotedIdsAhead {
+		vy := that.PromotedIdsAhead[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeSpan{}
+			}
+			if q == nil {
+				q = &TimeSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2007,6 +2043,23 @@ func (this *Following) EqualVT(that *Following) bool {
 	if this.CallOffs != that.CallOffs {
 		return false
 	}
+	if len(this.IdsAhead) != len(that.IdsAhead) {
+		return false
+	}
+	for i, vx := range this.IdsAhead {
+		vy := that.IdsAhead[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeSpan{}
+			}
+			if q == nil {
+				q = &TimeSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2090,6 +2143,15 @@ func (this *Promotion) EqualVT(that *Promotion) bool {
 	}
 	if this.DemotedUs != that.DemotedUs {
 		return false
+	}
+	if len(this.OwnKeys) != len(that.OwnKeys) {
+		return false
+	}
+	for i, vx := range this.OwnKeys {
+		vy := that.OwnKeys[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3894,6 +3956,20 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PromotedIdsAhead) > 0 {
+		for iNdEx := len(m.PromotedIdsAhead) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PromotedIdsAhead[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x19
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.ExtendsLeases {
 		i--
 		if m.ExtendsLeases {
@@ -4444,6 +4520,18 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IdsAhead) > 0 {
+		for iNdEx := len(m.IdsAhead) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IdsAhead[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.CallOffs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallOffs))
 		i--
@@ -4656,6 +4744,26 @@ func (m *Promotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OwnKeys) > 0 {
+		var pksize2 int
+		for _, num := range m.OwnKeys {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OwnKeys {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.DemotedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DemotedUs))
@@ -6844,6 +6952,12 @@ func (m *Table) SizeVT() (n int) {
 	if m.ExtendsLeases {
 		n += 3
 	}
+	if len(m.PromotedIdsAhead) > 0 {
+		for _, e := range m.PromotedIdsAhead {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6942,6 +7056,12 @@ func (m *Following) SizeVT() (n int) {
 	if m.CallOffs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallOffs))
 	}
+	if len(m.IdsAhead) > 0 {
+		for _, e := range m.IdsAhead {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7006,6 +7126,13 @@ func (m *Promotion) SizeVT() (n int) {
 	}
 	if m.DemotedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DemotedUs))
+	}
+	if len(m.OwnKeys) > 0 {
+		l = 0
+		for _, e := range m.OwnKeys {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10860,6 +10987,40 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExtendsLeases = bool(v != 0)
+		case 411:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedIdsAhead", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PromotedIdsAhead = append(m.PromotedIdsAhead, &TimeSpan{})
+			if err := m.PromotedIdsAhead[len(m.PromotedIdsAhead)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11484,6 +11645,40 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdsAhead", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdsAhead = append(m.IdsAhead, &TimeSpan{})
+			if err := m.IdsAhead[len(m.IdsAhead)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11868,6 +12063,82 @@ func (m *Promotion) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OwnKeys = append(m.OwnKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OwnKeys) == 0 {
+					m.OwnKeys = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OwnKeys = append(m.OwnKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnKeys", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -315,7 +315,9 @@ type ChangesReply struct {
 	// For a backup, from format 6 on: no stamped write that may still be repeated has a later stamp. It is 0 if there is none.
 	LastStampMs int64 `protobuf:"varint,11,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
 	// For a backup, at the start of a snapshot: the stamped writes that the shards had decided by then, and that may yet be repeated.
-	EarlierCalls  *TakenCalls `protobuf:"bytes,57,opt,name=earlier_calls,json=earlierCalls,proto3" json:"earlier_calls,omitempty"`
+	EarlierCalls *TakenCalls `protobuf:"bytes,57,opt,name=earlier_calls,json=earlierCalls,proto3" json:"earlier_calls,omitempty"`
+	// For a backup, from format 7 on: the times of the request ids that the shards have decided, and that may yet be retried.
+	DecidedIds    []*TimeSpan `protobuf:"bytes,58,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *ChangesReply) GetLastStampMs() int64 {
 func (x *ChangesReply) GetEarlierCalls() *TakenCalls {
 	if x != nil {
 		return x.EarlierCalls
+	}
+	return nil
+}
+
+func (x *ChangesReply) GetDecidedIds() []*TimeSpan {
+	if x != nil {
+		return x.DecidedIds
 	}
 	return nil
 }
@@ -885,6 +894,7 @@ type ShardChangesReply struct {
 	// As in ChangesReply.
 	LastStampMs  int64       `protobuf:"varint,9,opt,name=last_stamp_ms,json=lastStampMs,proto3" json:"last_stamp_ms,omitempty"`
 	EarlierCalls *TakenCalls `protobuf:"bytes,57,opt,name=earlier_calls,json=earlierCalls,proto3" json:"earlier_calls,omitempty"`
+	DecidedIds   []*TimeSpan `protobuf:"bytes,58,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	// With a first position, if the shard keeps older changes of some hashes than of others: positions that divide `to`,
 	// in order, and take its place. From format 7 on.
 	Starts        []*FeedPosition `protobuf:"bytes,10,rep,name=starts,proto3" json:"starts,omitempty"`
@@ -988,6 +998,13 @@ func (x *ShardChangesReply) GetLastStampMs() int64 {
 func (x *ShardChangesReply) GetEarlierCalls() *TakenCalls {
 	if x != nil {
 		return x.EarlierCalls
+	}
+	return nil
+}
+
+func (x *ShardChangesReply) GetDecidedIds() []*TimeSpan {
+	if x != nil {
+		return x.DecidedIds
 	}
 	return nil
 }
@@ -1110,7 +1127,9 @@ type StandbyStep struct {
 	// The cut that the tokens are of, or 0 before the first. With this they may come without a cut.
 	TokensOfUs *int64 `protobuf:"varint,5,opt,name=tokens_of_us,json=tokensOfUs,proto3,oneof" json:"tokens_of_us,omitempty"`
 	// With a cut: as in ReachedCut.
-	AheadUs       int64 `protobuf:"varint,6,opt,name=ahead_us,json=aheadUs,proto3" json:"ahead_us,omitempty"`
+	AheadUs int64 `protobuf:"varint,6,opt,name=ahead_us,json=aheadUs,proto3" json:"ahead_us,omitempty"`
+	// With a cut that is being applied: as in Following.
+	IdsAhead      []*TimeSpan `protobuf:"bytes,7,rep,name=ids_ahead,json=idsAhead,proto3" json:"ids_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1204,13 @@ func (x *StandbyStep) GetAheadUs() int64 {
 		return x.AheadUs
 	}
 	return 0
+}
+
+func (x *StandbyStep) GetIdsAhead() []*TimeSpan {
+	if x != nil {
+		return x.IdsAhead
+	}
+	return nil
 }
 
 // LoadRequest gives records to a table that does not serve yet. A key that has one already keeps it. From format 6 on
@@ -1299,7 +1325,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xa4\x03\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xde\x03\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1314,7 +1340,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x04eras\x18\n" +
 	" \x01(\x04R\x04eras\x12\"\n" +
 	"\rlast_stamp_ms\x18\v \x01(\x03R\vlastStampMs\x12>\n" +
-	"\rearlier_calls\x189 \x01(\v2\x19.ledgerline.v1.TakenCallsR\fearlierCalls\"7\n" +
+	"\rearlier_calls\x189 \x01(\v2\x19.ledgerline.v1.TakenCallsR\fearlierCalls\x128\n" +
+	"\vdecided_ids\x18: \x03(\v2\x17.ledgerline.v1.TimeSpanR\n" +
+	"decidedIds\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -1352,7 +1380,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\x12\x1d\n" +
 	"\n" +
 	"long_pasts\x18) \x01(\bR\tlongPasts\x12+\n" +
-	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xb3\x03\n" +
+	"\x11ignores_unchanged\x18( \x01(\bR\x10ignoresUnchanged\"\xed\x03\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1364,7 +1392,9 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x05pasts\x18\a \x03(\x04R\x05pasts\x12\x12\n" +
 	"\x04eras\x18\b \x01(\rR\x04eras\x12\"\n" +
 	"\rlast_stamp_ms\x18\t \x01(\x03R\vlastStampMs\x12>\n" +
-	"\rearlier_calls\x189 \x01(\v2\x19.ledgerline.v1.TakenCallsR\fearlierCalls\x123\n" +
+	"\rearlier_calls\x189 \x01(\v2\x19.ledgerline.v1.TakenCallsR\fearlierCalls\x128\n" +
+	"\vdecided_ids\x18: \x03(\v2\x17.ledgerline.v1.TimeSpanR\n" +
+	"decidedIds\x123\n" +
 	"\x06starts\x18\n" +
 	" \x03(\v2\x1b.ledgerline.v1.FeedPositionR\x06starts\"\xd1\x01\n" +
 	"\bProgress\x12\x14\n" +
@@ -1375,7 +1405,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x19\n" +
 	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x04R\x05owner\x124\n" +
-	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"\xcc\x01\n" +
+	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\"\x82\x02\n" +
 	"\vStandbyStep\x12\x1a\n" +
 	"\bfollower\x18\x01 \x01(\x06R\bfollower\x12\x15\n" +
 	"\x06cut_us\x18\x02 \x01(\x03R\x05cutUs\x12\x1f\n" +
@@ -1384,7 +1414,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06tokens\x18\x04 \x03(\tR\x06tokens\x12%\n" +
 	"\ftokens_of_us\x18\x05 \x01(\x03H\x00R\n" +
 	"tokensOfUs\x88\x01\x01\x12\x19\n" +
-	"\bahead_us\x18\x06 \x01(\x03R\aaheadUsB\x0f\n" +
+	"\bahead_us\x18\x06 \x01(\x03R\aaheadUs\x124\n" +
+	"\tids_ahead\x18\a \x03(\v2\x17.ledgerline.v1.TimeSpanR\bidsAheadB\x0f\n" +
 	"\r_tokens_of_us\"\xb2\x01\n" +
 	"\vLoadRequest\x12!\n" +
 	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x18\n" +
@@ -1422,6 +1453,7 @@ var file_api_changes_proto_goTypes = []any{
 	(*StandbyStep)(nil),         // 11: ledgerline.v1.StandbyStep
 	(*LoadRequest)(nil),         // 12: ledgerline.v1.LoadRequest
 	(*TakenCalls)(nil),          // 13: ledgerline.v1.TakenCalls
+	(*TimeSpan)(nil),            // 14: ledgerline.v1.TimeSpan
 }
 var file_api_changes_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.ChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
@@ -1429,21 +1461,24 @@ var file_api_changes_proto_depIdxs = []int32{
 	5,  // 2: ledgerline.v1.ChangesReply.changes:type_name -> ledgerline.v1.Change
 	4,  // 3: ledgerline.v1.ChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
 	13, // 4: ledgerline.v1.ChangesReply.earlier_calls:type_name -> ledgerline.v1.TakenCalls
-	7,  // 5: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
-	4,  // 6: ledgerline.v1.FeedPosition.next:type_name -> ledgerline.v1.ChangeRank
-	6,  // 7: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
-	0,  // 8: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
-	5,  // 9: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
-	6,  // 10: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
-	4,  // 11: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
-	13, // 12: ledgerline.v1.ShardChangesReply.earlier_calls:type_name -> ledgerline.v1.TakenCalls
-	6,  // 13: ledgerline.v1.ShardChangesReply.starts:type_name -> ledgerline.v1.FeedPosition
-	11, // 14: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 5: ledgerline.v1.ChangesReply.decided_ids:type_name -> ledgerline.v1.TimeSpan
+	7,  // 6: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
+	4,  // 7: ledgerline.v1.FeedPosition.next:type_name -> ledgerline.v1.ChangeRank
+	6,  // 8: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
+	0,  // 9: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
+	5,  // 10: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
+	6,  // 11: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
+	4,  // 12: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
+	13, // 13: ledgerline.v1.ShardChangesReply.earlier_calls:type_name -> ledgerline.v1.TakenCalls
+	14, // 14: ledgerline.v1.ShardChangesReply.decided_ids:type_name -> ledgerline.v1.TimeSpan
+	6,  // 15: ledgerline.v1.ShardChangesReply.starts:type_name -> ledgerline.v1.FeedPosition
+	11, // 16: ledgerline.v1.Progress.standby:type_name -> ledgerline.v1.StandbyStep
+	14, // 17: ledgerline.v1.StandbyStep.ids_ahead:type_name -> ledgerline.v1.TimeSpan
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_changes_proto_init() }

@@ -100,6 +100,13 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 		copy(tmpContainer, rhs)
 		r.Pasts = tmpContainer
 	}
+	if rhs := m.DecidedIds; rhs != nil {
+		tmpContainer := make([]*TimeSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DecidedIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -273,6 +280,13 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 		copy(tmpContainer, rhs)
 		r.Pasts = tmpContainer
 	}
+	if rhs := m.DecidedIds; rhs != nil {
+		tmpContainer := make([]*TimeSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DecidedIds = tmpContainer
+	}
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*FeedPosition, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +345,13 @@ func (m *StandbyStep) CloneVT() *StandbyStep {
 	if rhs := m.TokensOfUs; rhs != nil {
 		tmpVal := *rhs
 		r.TokensOfUs = &tmpVal
+	}
+	if rhs := m.IdsAhead; rhs != nil {
+		tmpContainer := make([]*TimeSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IdsAhead = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -523,6 +544,23 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 	}
 	if !this.EarlierCalls.EqualVT(that.EarlierCalls) {
 		return false
+	}
+	if len(this.DecidedIds) != len(that.DecidedIds) {
+		return false
+	}
+	for i, vx := range this.DecidedIds {
+		vy := that.DecidedIds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeSpan{}
+			}
+			if q == nil {
+				q = &TimeSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -780,6 +818,23 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 	if !this.EarlierCalls.EqualVT(that.EarlierCalls) {
 		return false
 	}
+	if len(this.DecidedIds) != len(that.DecidedIds) {
+		return false
+	}
+	for i, vx := range this.DecidedIds {
+		vy := that.DecidedIds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeSpan{}
+			}
+			if q == nil {
+				q = &TimeSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -856,6 +911,23 @@ func (this *StandbyStep) EqualVT(that *StandbyStep) bool {
 	}
 	if this.AheadUs != that.AheadUs {
 		return false
+	}
+	if len(this.IdsAhead) != len(that.IdsAhead) {
+		return false
+	}
+	for i, vx := range this.IdsAhead {
+		vy := that.IdsAhead[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TimeSpan{}
+			}
+			if q == nil {
+				q = &TimeSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1126,6 +1198,20 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DecidedIds) > 0 {
+		for iNdEx := len(m.DecidedIds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DecidedIds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if m.EarlierCalls != nil {
 		size, err := m.EarlierCalls.MarshalToSizedBufferVT(dAtA[:i])
@@ -1655,6 +1741,20 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DecidedIds) > 0 {
+		for iNdEx := len(m.DecidedIds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DecidedIds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.EarlierCalls != nil {
 		size, err := m.EarlierCalls.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1870,6 +1970,18 @@ func (m *StandbyStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IdsAhead) > 0 {
+		for iNdEx := len(m.IdsAhead) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IdsAhead[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.AheadUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadUs))
@@ -2104,6 +2216,12 @@ func (m *ChangesReply) SizeVT() (n int) {
 		l = m.EarlierCalls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.DecidedIds) > 0 {
+		for _, e := range m.DecidedIds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2311,6 +2429,12 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 		l = m.EarlierCalls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.DecidedIds) > 0 {
+		for _, e := range m.DecidedIds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2375,6 +2499,12 @@ func (m *StandbyStep) SizeVT() (n int) {
 	}
 	if m.AheadUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadUs))
+	}
+	if len(m.IdsAhead) > 0 {
+		for _, e := range m.IdsAhead {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3324,6 +3454,40 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.EarlierCalls = &TakenCalls{}
 			}
 			if err := m.EarlierCalls.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 58:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedIds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DecidedIds = append(m.DecidedIds, &TimeSpan{})
+			if err := m.DecidedIds[len(m.DecidedIds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4696,6 +4860,40 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 58:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedIds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DecidedIds = append(m.DecidedIds, &TimeSpan{})
+			if err := m.DecidedIds[len(m.DecidedIds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5105,6 +5303,40 @@ func (m *StandbyStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdsAhead", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdsAhead = append(m.IdsAhead, &TimeSpan{})
+			if err := m.IdsAhead[len(m.IdsAhead)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

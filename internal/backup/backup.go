@@ -19,6 +19,7 @@
 //	prune.go    giving up old moments
 //	retain.go   which moments are old
 //	verify.go   checking the files
+//	putback.go  noticing an older manifest
 //	changes.go  listing the changes after a moment
 //
 // A standby is a restore that goes on from cut to cut:
@@ -100,6 +101,7 @@ type Backup struct {
 	pages  *window.Window
 	id     uint64
 	clock  agreedClock
+	last   LastCut
 	// tables and newTables are as the catalog had them at the start of the round.
 	tables    map[api.TableID]*table
 	newTables *api.NewTables
@@ -134,6 +136,7 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 	if err != nil {
 		return nil, err
 	}
+	last, _ := AskLastCut(ctx, c.Status, s) // That must not keep a cluster from being saved.
 	m, err := archive.Load(ctx, s)
 	if errors.Is(err, archive.ErrNoBackup) {
 		m = archive.New(rand.Uint64()|1, view.Cluster)
@@ -146,7 +149,17 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 		return nil, fmt.Errorf("%v has a backup of another cluster, %s; choose another place", s,
 			api.ClusterName(m.Cluster))
 	}
-	return &Backup{Options: options, client: c, store: &trackedStore{Store: s}, pages: window.New(), id: m.ID, manifest: m}, nil
+	b := &Backup{Options: options, client: c, store: &trackedStore{Store: s}, pages: window.New(), id: m.ID, manifest: m, last: last}
+	b.warnIfPutBack()
+	return b, nil
+}
+
+// warnIfPutBack is all that it takes, since the backup goes on from that manifest as after a stop.
+func (b *Backup) warnIfPutBack() {
+	if err := b.last.Check(b.manifest, b.store); err != nil {
+		b.last = LastCut{}
+		b.Warn(fmt.Errorf("%w; the backup goes on from there, but find out who can write to that place", err))
+	}
 }
 
 // Manifest must not be changed.
@@ -178,6 +191,7 @@ func (b *Backup) cut(ctx context.Context) (err error) {
 		return err
 	}
 	progress := &api.Progress{Name: b.store.String(), ThroughMs: b.manifest.ThroughUs / 1000}
+	b.last = LastCut{b.manifest.Cluster, progress.ThroughMs}
 	if err := b.client.NoteProgress(ctx, progress); err != nil {
 		b.Warn(fmt.Errorf("the cluster could not be told of the backup: %w", err))
 	}
@@ -195,6 +209,7 @@ func (b *Backup) reload(ctx context.Context) error {
 		return fmt.Errorf("%v now has another backup than the one that this run began with", b.store)
 	}
 	b.manifest, b.stale = m, false
+	b.warnIfPutBack()
 	_ = b.store.deleteStrays(ctx, m) // They only take room.
 	return nil
 }

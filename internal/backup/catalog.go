@@ -10,6 +10,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
@@ -186,6 +188,7 @@ func (b *Backup) noteCut(cutUs int64) (cutShort []*archive.Copy) {
 	if m.ThroughUs, m.NewTables = cutUs, nil; b.newTables != nil {
 		m.NewTables = new(b.newTables.Count)
 	}
+	m.IDsAhead = idtime.Spans(m.IDsAhead).After(cutUs/1000 + schema.MaxClockLead.Milliseconds())
 	for _, t := range b.tables {
 		if t.FromUs != 0 && t.FromUs <= receiptsAfterUs(cutUs) {
 			t.EarlierCalls = nil

@@ -55,9 +55,8 @@ func (f *follower) mayReplaceDemoted(view *topology.View, m *archive.Manifest) e
 	}
 	// The place may still have the backup from which this cluster was itself promoted, or that of a trial which was undone.
 	// So unless the other cluster has taken over since this one last did, its backup must show that it takes writes now.
-	tookOverSince := tookOver && from.CutUs > max(own.GetCutUs(), view.Role().PromotedUs)
 	ancestor := own.GetCluster() == m.Cluster && m.ThroughUs <= own.CutUs
-	if ancestor || hasEnded(m) || !tookOverSince && m.ThroughUs-m.FastUs <= demotion.SinceUs {
+	if ancestor || hasEnded(m) || !tookOverSince(view, m) && m.ThroughUs-m.FastUs <= demotion.SinceUs {
 		return f.stale(m, "this cluster's demotion")
 	}
 	switch name := nameOfLoss(view.Cluster, uint64(demotion.SinceUs), m.ID); {
@@ -71,6 +70,12 @@ func (f *follower) mayReplaceDemoted(view *topology.View, m *archive.Manifest) e
 		return fmt.Errorf("the backup at %v is not of a cluster that took over from this one; "+
 			"to drop this one's tables all the same, which the backup at %q has, run this again with --replace=%s", f.store, demotion.SavedAt, name)
 	}
+}
+
+// tookOverSince reports whether a backup's cluster has taken over from this one since this one last did.
+func tookOverSince(view *topology.View, m *archive.Manifest) bool {
+	role := view.Role()
+	return m.Promoted != nil && m.Promoted.Cluster == view.Cluster && m.Promoted.CutUs > max(role.GetPromotion().GetCutUs(), role.GetPromotedUs())
 }
 
 func (f *follower) mayReplaceFollowed(view *topology.View, m *archive.Manifest) error {

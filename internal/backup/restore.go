@@ -88,6 +88,8 @@ type restore struct {
 	result Restored
 	// era is as in api.FinishRestore, and nil before data format 5.
 	era *uint64
+	// last is zero if the moment has been chosen.
+	last LastCut
 }
 
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
@@ -102,6 +104,14 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 		options.Resuming = func(time.Time) {}
 	}
 	r := &restore{RestoreOptions: options, client: c, store: s}
+	if options.At.IsZero() {
+		if err := persist(ctx, func() (err error) {
+			r.last, err = AskLastCut(ctx, c.Status, s)
+			return err
+		}); err != nil {
+			return Restored{}, err
+		}
+	}
 	targets, err := r.loadAll(ctx)
 	if err != nil {
 		return Restored{}, err
@@ -168,6 +178,9 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 	m, err := archive.Load(ctx, r.store)
 	if err != nil {
 		return nil, err
+	}
+	if err := r.last.Check(m, r.store); err != nil {
+		return nil, fmt.Errorf("%w; to restore it all the same, add --at %s", err, archive.Moment(m.ThroughUs))
 	}
 	targets, err := r.plan(ctx, m)
 	for _, positions := range []bool{false, true} { // Positions name their table by its new id.

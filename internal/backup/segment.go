@@ -84,6 +84,7 @@ func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs 
 		s.cursor, s.eras, more = page.Cursor, page.Eras, page.InSnapshot || page.More && untilUs != 0
 		b.mu.Lock()
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, page.NowUs)
+		b.manifest.IDsAhead = idtime.Union(b.manifest.IDsAhead, page.DecidedIds)
 		t.LastStampMs = max(t.LastStampMs, page.LastStampMs)
 		if first && page.EarlierCalls == nil { // The cluster is below data format 7.
 			t.EarlierCalls = nil

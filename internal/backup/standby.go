@@ -76,6 +76,8 @@ type follower struct {
 	checksEras bool
 	// keys are the API keys that it last gave the standby, unless it has yet to.
 	keys *[]archive.Key
+	// idsAhead is from the manifest of its present step.
+	idsAhead []*api.TimeSpan
 	// hasTokens says that it has loaded the catalog's tokens.
 	tokens    *tableTokens
 	hasTokens bool
@@ -207,10 +209,11 @@ func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Ma
 		f.proposed = schema.FollowerDigest(f.secret)
 	}
 	following := &api.Following{Backup: m.ID, Cluster: m.Cluster, Place: f.Place, Follower: f.proposed, Promoting: f.promoting}
+	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	if f.checksEras = version.Has(view.Format, version.CheckedStandbys); f.checksEras {
 		following.ChecksEras, following.Shards, following.CallOffs = true, uint32(f.Shards), uint32(m.CallOffs)
+		follow.UndoesTrial = view.Role().GetPromotion().GetCluster() == m.Cluster && !tookOverSince(view, m)
 	}
-	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})
 	if f.fenced = err == nil; f.fenced {
 		if f.digest = f.proposed; f.checksEras {
@@ -234,7 +237,9 @@ func (f *follower) alter(ctx context.Context, req *api.AlterRequest) error {
 }
 
 func (f *follower) note(ctx context.Context, step *api.StandbyStep) error {
-	step.Follower = f.digest
+	if step.Follower = f.digest; f.checksEras && step.ApplyingUs != 0 {
+		step.IdsAhead = f.idsAhead
+	}
 	return asTakeover(persist(ctx, func() error {
 		_, err := f.client.StepStandby(ctx, step)
 		return err
@@ -282,6 +287,7 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 		f.warnedOfSuccessor = time.Now()
 		f.Warn(fmt.Errorf("%s, so this standby gets none of its writes; have it follow that cluster's backup", describeSuccessor(m)))
 	}
+	f.idsAhead = m.IDsAhead
 	// A revocation must not wait for a long restore.
 	if err := f.followKeys(ctx, m); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -153,24 +154,46 @@ func (p printer) backup(m *archive.Manifest, place store.Store, verdict string) 
 
 func backupVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "verify --from PLACE",
-		Short:   "Check every file of a backup, and show which moments it can restore; this needs no cluster",
+		Use:   "verify --from PLACE",
+		Short: "Check every file of a backup, and show which moments it can restore; this needs no cluster",
+		Long: `Reads every file. With --addr it also asks the backup's cluster for its last cut,
+and fails if an older manifest has been put back. Nothing in the backup itself can show that.`,
 		Example: "  ledgerline backup verify --from /backups/monday",
 		Args:    argsFrom(0, 0),
 	}
 	openPlace := placeFlags(cmd, "from")
-	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		place, err := openPlace()
-		if err != nil {
+	var (
+		place store.Store
+		last  backup.LastCut
+	)
+	askCluster := withRemote(cmd, func(ctx context.Context, r *remote, _ []string) (err error) {
+		last, err = backup.AskLastCut(ctx, r.Status, place)
+		return err
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if place, err = openPlace(); err != nil {
 			return err
+		}
+		// The variable may be set for other commands, and name a cluster that is lost.
+		if named := cmd.Flags().Changed("addr"); named || os.Getenv(addressVariable) != "" {
+			if err := askCluster(cmd, args); err != nil && named {
+				return err
+			}
 		}
 		bar := progress.New(cmd.ErrOrStderr(), "Verifying", progress.Bytes)
 		m, err := backup.Verify(cmd.Context(), place, bar.Set)
 		if bar.Clear(); err != nil {
 			return err
 		}
-		return printer{cmd.OutOrStdout(), *asJSON}.backup(m, place, "is whole")
+		if err := last.Check(m, place); err != nil {
+			return err
+		}
+		verdict := "is whole"
+		if last.Judges(m) {
+			verdict = "is whole, and has its cluster's last cut"
+		}
+		asJSON, _ := cmd.Flags().GetBool("json")
+		return printer{cmd.OutOrStdout(), asJSON}.backup(m, place, verdict)
 	}
 	return cmd
 }

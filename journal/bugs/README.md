@@ -163,6 +163,9 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [An older manifest that was put back passed for the latest](bug-older-manifest-passes.md)
+- [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
+- [A retry counted twice after a promotion, beside one fast clock](bug-retry-from-a-fast-clock-after-a-promotion.md)
 - [Six holes in the fixes of the switch-over](holes-in-the-fixes-of-the-switch-over.md)
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
 - [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
@@ -305,6 +308,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## DynamoDB's protocol
 
+- [A Query's open range ran on into other kinds of value](bug-open-range-crosses-kinds.md)
+- [A token's holder failed every transaction of a table with short keys](bug-token-holder-breaks-short-keys.md)
 - [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
 - [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)
 - [NextToken depends on the order of a map](next-token-depends-on-the-order-of-a-map.md)

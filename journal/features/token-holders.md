@@ -28,10 +28,25 @@ token's shard is down, though its items' shards serve.
 SDKs give every transaction a token, so all pay, though those tokens are never used twice. They are UUIDs of version 4, and at first we
 spared all such. But [an application's own token is usually one too](../bugs/bug-random-token-for-other-items.md), so now every token gets the check.
 
-A token that is used again for other tables stays open, with an expected failure in `TestTheGoSDK`. No shard has both calls. Only a place that all
-tables share would do, such as the catalog or one chosen table, and every transaction of the cluster would then depend on that.
-
-A transaction of 100 items has no room for the check either.
+The check comes on top of a transaction's 100 items. [Its key keeps to the table's types](../bugs/bug-token-holder-breaks-short-keys.md).
 
 The check is no part of the transaction's digest (`token_holders`). Otherwise a retry across the upgrade would be told that
 its token had been used for another request.
+
+## A token for other tables: a trial that was taken back
+
+No shard has both calls, so only a place that all tables share would do. Commit acd22026a added one more check, in the oldest table that the caller may write to.
+That needs no new right, and keeps two keys with separate tables from refusing each other's tokens. Seven real nodes, tables of one shard:
+
+| | Without | With the trial |
+|---|---|---|
+| A token is used again for another table | made | refused |
+| The same, after the oldest table was dropped | made | made |
+| 16 callers write to one table while the oldest is dropped | none of 3,448 in doubt | 14 of 2,191, and 2 of 2,524 |
+| Two nodes are killed that have the oldest table, and none of the written one | 32 of 32 made | 0 of 32 |
+
+So a table that an application never names would stop all its transactions, and that table's shards would take every one of them, however few they are.
+A table chosen by the token's hash would spread this, but any drop would then forget some tokens and leave calls in doubt. To go on without the check when its shard is silent
+needs a second transaction, while the first is in doubt. The catalog would fail all transactions whenever it is down, which no write does today.
+
+That is worse than the bug, which takes an application that gives one token to two different calls, and makes each exactly once. It stays open, with an expected failure in `TestTheGoSDK`.

@@ -23,7 +23,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | A lost write's version passes by chance | `TestRestoresOfOneBackupGiveOutDifferentVersions` | |
 | Two machines are paused with their clocks | `TestAPausedMajorityCannotTellThatFromASilentThird` | |
-| A `ClientRequestToken` for other tables | A case of `TestTheGoSDK` | A call of 100 parts |
+| A `ClientRequestToken` for other tables | A case of `TestTheGoSDK` | |
 | An import is resumed late | `TestAnImportThatIsResumedLateGoesByItsRecords` | |
 | Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
 | Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |

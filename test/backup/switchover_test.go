@@ -330,8 +330,6 @@ func TestAnOldSideStopsBesideAnOfflineTableAndItsOtherStandbyFallsBehind(t *test
 	if m := p.backup.Manifest(); m.Successor == nil || m.Format <= 3 {
 		t.Errorf("version 0.2.0 would save a manifest of format %d without its successor", m.Format)
 	}
-	_, err = p.run("table", "open", "archive")
-	p.refused(err, "has been demoted")
 	_, err = backup.Demote(t.Context(), p.Client, p.place, p.place.String(), backup.Options{})
 	p.refused(err, "no backup has table")
 

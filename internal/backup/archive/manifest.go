@@ -64,6 +64,8 @@ type Manifest struct {
 	Unseen []Span `json:"unseen,omitempty"`
 	// The rest is for a standby, and as of the last cut. Data format 5 has none of it.
 	APIKeys []Key `json:"api_keys,omitempty"`
+	// IDsAhead is as in api.Following. Between two cuts it has earlier times too.
+	IDsAhead []*api.TimeSpan `json:"ids_ahead,omitempty"`
 	// Stopped says that the cluster had been demoted, whether or not the cut has all its writes.
 	Stopped bool `json:"stopped,omitempty"`
 	// DemotedUs, unless 0, says that the cluster was demoted at this time, and that the cut has all its writes.

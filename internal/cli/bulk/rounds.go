@@ -301,6 +301,9 @@ func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 func refuses(err error, l *line) bool {
 	_, untimely := idtime.Refused(err)
 	final := errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDuplicate)
+	if e, _ := errors.AsType[*api.Error](err); e.GetReason() == api.Error_STANDBY || e.GetReason() == api.Error_NEEDS_UPGRADE {
+		final = false // That is no fault of the line's.
+	}
 	return !untimely && (errors.Is(err, ErrInDoubt) || l.mark == unwritten && final)
 }
 

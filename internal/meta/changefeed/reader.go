@@ -48,6 +48,8 @@ type Reader struct {
 	trimmed *api.ChangeRank
 	// lastStampMs is the latest that any shard has told.
 	lastStampMs int64
+	// decidedIDs has what all shards have told.
+	decidedIDs idtime.Spans
 	// earlierCalls is nil unless a shard has told of any.
 	earlierCalls *api.TakenCalls
 	// divides says that a page may end within a commit (partial.go).
@@ -194,7 +196,7 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p.answeredAt, p.currentUntil = now, now.Add(answerLife)
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
 	p.pasts, p.eras = reply.Pasts, reply.Eras
-	r.lastStampMs = max(r.lastStampMs, reply.LastStampMs)
+	r.lastStampMs, r.decidedIDs = max(r.lastStampMs, reply.LastStampMs), idtime.Union(r.decidedIDs, reply.DecidedIds)
 	if reply.EarlierCalls != nil {
 		r.earlierCalls = idtime.JoinCalls(reply.EarlierCalls, idtime.OrUnlisted(r.earlierCalls, nil))
 	}
@@ -324,6 +326,7 @@ func (r *Reader) takeAnswer(p *part) {
 
 func (r *Reader) finish(now time.Time) *api.ChangesReply {
 	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts(), Eras: r.eras(), LastStampMs: r.lastStampMs}
+	reply.DecidedIds = r.decidedIDs
 	reply.EarlierCalls = r.earlierCalls
 	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
 	if r.nowUs != 0 {

@@ -57,6 +57,16 @@ func (spans Spans) Add(first, last int64) Spans {
 	return spans.join(narrowest)
 }
 
+// After returns a new set that has only the times after one.
+func (spans Spans) After(millis int64) (later Spans) {
+	for _, s := range spans {
+		if s.Last > millis {
+			later = append(later, &api.TimeSpan{First: max(s.First, millis+1), Last: s.Last})
+		}
+	}
+	return later
+}
+
 // join makes one span of two neighbours.
 func (spans Spans) join(at int) Spans {
 	spans[at].Last = max(spans[at].Last, spans[at+1].Last)

@@ -63,6 +63,18 @@ func (m *machine) lastStampMs() int64 {
 	return last
 }
 
+// decidedIDs lets a promoted standby refuse the retries of ids that a fast clock has drawn, which are later than its cut.
+func (l *leader) decidedIDs() idtime.Spans {
+	if !l.mayUse(version.CheckedStandbys) {
+		return nil
+	}
+	decided := idtime.Union(l.state.Expired, l.table.PromotedIdsAhead)
+	for _, epoch := range l.state.Epochs {
+		decided = idtime.Union(decided, epoch.Spans)
+	}
+	return decided.After(0)
+}
+
 // callsBefore returns the stamped writes that a backup's snapshot will show without receipts, if a request begins one.
 func (l *leader) callsBefore(ask *api.ShardChangesRequest) *api.TakenCalls {
 	if ask.From.TimeUs != 0 || ask.Start != api.ChangesRequest_SNAPSHOT || !l.mayUse(version.EarlierCalls) {
@@ -77,11 +89,14 @@ func (l *leader) callsBefore(ask *api.ShardChangesRequest) *api.TakenCalls {
 
 // takenElsewhere refuses a single write without a result, if the cluster that the table has followed may have made it.
 func (f *resultFinder) takenElsewhere(request []byte, triedElsewhere bool) *api.Error {
-	lead := schema.MaxClockLead
-	if len(request) > 0 && stamped(request) {
-		lead += schema.StampSpread(f.options.Retention)
+	if !triedElsewhere || len(request) == 0 || f.table.PromotedCutMs == 0 {
+		return nil
 	}
-	if !triedElsewhere || len(request) == 0 || f.table.PromotedCutMs == 0 || millisOf(request) > f.table.PromotedCutMs+lead.Milliseconds() {
+	millis, lastMs := millisOf(request), f.table.PromotedCutMs+schema.MaxClockLead.Milliseconds()
+	if stamped(request) { // The name is freed no earlier than the other cluster's last stamp.
+		lastMs = max(lastMs, f.table.NameFreedMs) + schema.StampSpread(f.options.Retention).Milliseconds()
+	}
+	if millis > lastMs && (stamped(request) || !idtime.Spans(f.table.PromotedIdsAhead).Hold(millis)) {
 		return nil
 	}
 	const text = "is from about when table %q was promoted, so the other cluster may have taken an earlier try: read the record to find out"

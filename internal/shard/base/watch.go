@@ -312,7 +312,7 @@ func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChanges
 	reply.NowUs = max(now.UnixMicro(), l.state.Captured.TimeUs)
 	if req.GetChanges().Backup && l.mayUse(version.ErasInBackups) {
 		reply.Eras, reply.LastStampMs = uint32(l.eraCount())+1, l.lastStampMs()
-		reply.EarlierCalls = l.callsBefore(req.GetChanges())
+		reply.EarlierCalls, reply.DecidedIds = l.callsBefore(req.GetChanges()), l.decidedIDs()
 	}
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)
 }

@@ -60,6 +60,8 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 	next.Restoring, next.Expires, next.Changes, next.MinShards = false, c.Expires, c.Changes, min(c.MinShards, next.MinShards)
 	if next.Standby != nil {
 		next.Changes, next.Standby.Changes = nil, c.Changes
+	} else if l.ahead.Role().GetDemotion() != nil {
+		next.Standby = &api.StandbyTable{}
 	}
 	next.CreatedShards = cmp.Or(min(c.CreatedShards, schema.MaxShards), next.CreatedShards)
 	l.term.Log().Info("table restored", "table", t.Name, "from", c.From)

@@ -63,12 +63,13 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 		return api.Errorf(api.Error_INVALID, "this cluster has been promoted, and takes writes; run `ledgerline demote` there first")
 	}
 	role := e.role()
-	if next.Cuts, next.ApplyingUs, next.WholeInEra = nil, 0, 0; next.Backup == role.Following.GetBackup() {
-		next.Cuts, next.ApplyingUs, next.WholeInEra = role.Following.Cuts, role.Following.ApplyingUs, role.Following.WholeInEra
+	if next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead = nil, 0, 0, nil; next.Backup == role.Following.GetBackup() {
+		had := role.Following
+		next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead = had.Cuts, had.ApplyingUs, had.WholeInEra, had.IdsAhead
 	}
-	if role.Demotion != nil { // The other cluster has had these keys, and may have revoked some since.
+	if role.Demotion != nil { // The other cluster may have revoked some keys since. After a trial it has never had this one's own.
 		for _, key := range l.ahead.APIKeys() {
-			e.apiKey(key.Id).Followed = true
+			e.apiKey(key.Id).Followed = !c.UndoesTrial || !slices.Contains(role.Promotion.GetOwnKeys(), key.Id)
 		}
 	}
 	role.Epoch, role.Following, role.Demotion, role.Promotion, role.CalledOff = role.Epoch+1, next, nil, nil, false
@@ -113,7 +114,7 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	return nil
 }
 
-// stopWrites passes over the tables that serve nobody. Those cannot be opened while the cluster is demoted.
+// stopWrites passes over the tables that serve nobody. One that is opened later takes no writes either, and so can be saved.
 func (l *leader) stopWrites(e *edit, tables []*api.Table) {
 	for _, t := range tables {
 		if !t.Restoring {
@@ -140,8 +141,9 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 		return api.Errorf(api.Error_CONDITION_FAILED, "the standby has only a part of a cut")
 	}
 	promoted := &api.Role{Epoch: old.Epoch + 1, Promotion: old.Promotion}
-	if version.Has(l.ahead.Format, version.CheckedStandbys) {
-		promoted.CalledOff, promoted.PromotedUs = following == nil, l.term.ClusterTime().UnixMicro()
+	checked := version.Has(l.ahead.Format, version.CheckedStandbys)
+	if checked {
+		promoted.CalledOff, promoted.PromotedUs, promoted.Revoked = following == nil, l.term.ClusterTime().UnixMicro(), old.Revoked
 	}
 	// A first try that was held up must not be made after a later one of its call, which the other cluster has decided.
 	lastStampMs := idtime.LastStampBy(l.term.ClusterTime())
@@ -160,7 +162,7 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 			next.Origin.LastStampMs = max(t.Origin.LastStampMs, cutUs/1000+schema.MaxClockLead.Milliseconds())
 		}
 		if following != nil { // The results by which retries are recognized are in the other cluster.
-			next.Changes, next.PromotedCutMs = t.Standby.Changes, cutUs/1000
+			next.Changes, next.PromotedCutMs, next.PromotedIdsAhead = t.Standby.Changes, cutUs/1000, following.IdsAhead
 			next.TakenIds = idtime.Spans(next.TakenIds).Add(0, l.term.ClusterTime().UnixMilli())
 			next.NameFreedMs = max(next.NameFreedMs, lastStampMs)
 		}
@@ -172,6 +174,8 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	for _, key := range l.ahead.APIKeys() {
 		if key.Followed {
 			e.apiKey(key.Id).Followed = false
+		} else if following != nil && checked {
+			promoted.Promotion.OwnKeys = append(promoted.Promotion.OwnKeys, key.Id)
 		}
 	}
 	e.shard(api.CatalogShard).Role = promoted
@@ -201,14 +205,13 @@ func (l *leader) untilAllLogged(promoted bool) func() *api.Error {
 func (l *leader) checkRole(req *api.AlterRequest) *api.Error {
 	follower := cmp.Or(req.Follower, req.GetCreateTable().GetOrigin().GetFollower())
 	addsTable := req.GetCreateTable() != nil && l.ahead.TableNamed(req.GetCreateTable().Name) == nil
-	opensTable := req.GetFinishRestore() != nil && l.ahead.TableNamed(req.GetFinishRestore().Table).GetRestoring()
 	switch {
 	case follower != 0 && !l.follows(follower), follower == 0 && req.GetFollowKeys() != nil:
 		return roleChanged()
 	case addsTable && follower == 0 && l.ahead.Role().GetFollowing() != nil:
 		const text = "this cluster is a standby, and makes no table of its own; make table %q in the other cluster"
 		return api.Errorf(api.Error_INVALID, text, req.GetCreateTable().Name).Because(api.Error_STANDBY)
-	case (addsTable || opensTable || req.GetCreateApiKey() != nil) && l.ahead.Role().GetDemotion() != nil:
+	case (addsTable || req.GetCreateApiKey() != nil) && l.ahead.Role().GetDemotion() != nil:
 		return api.Errorf(api.Error_INVALID, "this cluster has been demoted; make the change in the other one").Because(api.Error_STANDBY)
 	}
 	return nil
@@ -266,7 +269,7 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 	}
 	switch begunUs := max(topology.LastCutUs(f), f.ApplyingUs); {
 	case step.ApplyingUs >= begunUs:
-		f.ApplyingUs = step.ApplyingUs
+		f.ApplyingUs, f.IdsAhead = step.ApplyingUs, idtime.Union(step.IdsAhead)
 	case step.CutUs >= begunUs:
 		f.ApplyingUs, f.WholeInEra = 0, l.ahead.History().CatalogEra()
 	}

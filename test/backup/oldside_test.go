@@ -1,0 +1,82 @@
+package backup_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup"
+)
+
+func (r rig) writeLines(count int) (path string) {
+	var lines strings.Builder
+	for id := range count {
+		fmt.Fprintf(&lines, "{\"id\": %d, \"note\": \"imported\"}\n", 1000+id)
+	}
+	path = filepath.Join(r.TempDir(), "lines.jsonl")
+	r.check(os.WriteFile(path, []byte(lines.String()), 0o600))
+	return path
+}
+
+func (r rig) succeeds(args ...string) string {
+	r.Helper()
+	out, err := r.run(args...)
+	r.check(err)
+	return out
+}
+
+func TestAnOldSideSavesItsOfflineTableAndTakesNoWritesToIt(t *testing.T) {
+	p := smallPair(t)
+	p.check(p.standby.followOnce(p.place, ""))
+	p.succeeds("table", "create", "archive", "--shards", "1", "--offline")
+	p.succeeds("import", "archive", p.writeLines(3))
+	_, err := p.standby.promoteHere("")
+	p.check(err)
+	p.cut()
+
+	p.succeeds("table", "open", "archive")
+	_, err = p.Table("archive").Put(t.Context(), client.Fields{"id": 1})
+	p.refused(err, "has been demoted")
+	p.demote(p.place)
+	p.check(p.standby.restore(p.place, backup.RestoreOptions{Tables: []string{"archive"}}))
+	if saved := p.standby.read("archive"); len(saved) != 3 {
+		t.Errorf("the backup has %v", saved)
+	}
+}
+
+func TestAnImportThatMeetsADemotionGoesOnAfterTheCallOff(t *testing.T) {
+	p := smallPair(t)
+	file := p.writeLines(50)
+	p.demote(p.place)
+	_, err := p.run("import", "accounts", file)
+	p.refused(err, "has been demoted")
+	_, err = p.promoteHere("")
+	p.check(err)
+	p.succeeds("import", "accounts", file)
+	if all := p.read("accounts"); len(all) != 60 {
+		t.Errorf("the table has %d records", len(all))
+	}
+}
+
+func TestUndoingATrialKeepsTheStandbysOwnKeysAndEveryRevocation(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, newSecureRig(t), newSecureRig(t))
+	s := p.standby
+	own, app, leaked, old := s.createKey("monitor"), p.createKey("app"), p.createKey("leaked"), p.createKey("old")
+	p.cut()
+	p.check(s.followOnce(p.place, ""))
+	s.revoke("leaked")
+	_, err := p.promote(backup.PromoteOptions{WithoutBackup: true, AcceptPartialCut: true})
+	p.check(err)
+	p.revoke("old")
+	s.demote(p.folder())
+	p.cut()
+	refusal := s.followOnce(p.place, "")
+	p.refused(refusal, "--replace=")
+	p.check(s.followOnce(p.place, lossNamedIn(refusal.Error())))
+	s.takesKeys(true, own, app)
+	s.takesKeys(false, leaked, old)
+}

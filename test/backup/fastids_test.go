@@ -24,7 +24,9 @@ func TestAPromotedStandbyRefusesTheRetryOfAnIDFromAFastClock(t *testing.T) {
 	const lead = 2 * time.Minute
 	dir := t.TempDir()
 	withFaults := func(side string, nodes int) rig {
-		env := func(i int) []string { return []string{"LEDGERLINE_FAILPOINTS=" + filepath.Join(dir, fmt.Sprint(side, i))} }
+		env := func(i int) []string {
+			return []string{"LEDGERLINE_FAILPOINTS=" + filepath.Join(dir, fmt.Sprint(side, i))}
+		}
 		return newRig(t, local.Config{Nodes: nodes, Env: env})
 	}
 	p := newPair(t, withFaults("east", 3), withFaults("west", 1))

@@ -41,6 +41,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [A crowd of counts collapsed the cluster, and it stayed down](bug-late-counts-scan-the-table.md)
 - [A filtered exact scan of long lists held its lane](bug-long-lists-hold-a-lane.md)
 - [Pages that waited for a locked record crowded out their table's others](bug-locked-record-closes-the-gate.md)
 - [Abandoned totals of a spread value failed other totals](bug-abandoned-totals-pile-up.md)

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -305,4 +306,51 @@ func TestAbandonedTotalsCostNoOtherTotalItsWatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each stretch takes 30 ms, so 13 totals of four fit into the time for which the others wait.
+func TestLongTotalsTakeTurnsAndTheExcessIsRefused(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(3500, "2")
+	for i := range 1500 {
+		s.put(fmt.Sprint("other", i), `"merchant":2,"open":true,"at":1`).succeeds()
+	}
+	def := openOrders()
+	def.Include = []string{"worth"}
+	orders := s.ready(def)
+	orders.shard().Busy = 30 * time.Millisecond
+	var totals []*call
+	for range 100 {
+		totals = append(totals, orders.total())
+	}
+	other := orders.query(&api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":2`)})
+	s.Run(150 * time.Millisecond)
+	other.succeedsAtOnce().totals(1500, "")
+
+	s.Run(timeout / 3)
+	counted := slices.IndexFunc(totals, func(c *call) bool { return c.code() != ok })
+	s.expect(counted >= 10 && counted <= 15, "the first %d are counted", counted)
+	for _, c := range totals[:counted] {
+		c.totals(3500, "7000")
+	}
+	for _, c := range totals[counted:] {
+		c.gets(api.Error_OVERLOADED)
+	}
+	orders.total().totals(3500, "7000")
+}
+
+func TestALongTotalThatWaitsForARecordKeepsNoOtherFromItsTurn(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(2500, "2")
+	s.put("bob", `"merchant":1,"open":true,"at":5,"worth":2`).succeeds()
+	orders := s.ready(openOrders())
+	undecided := s.Hold(commits(s.home("ann")))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	undecided.Await()
+	waiting := orders.total().waits(tick) // Its sum is read from the records.
+	count := orders.query(&api.QueryRequest{Count: true, Total: true})
+	s.Run(3 * tick)
+	count.succeedsAtOnce().totals(2501, "")
+	undecided.Release()
+	waiting.totals(2501, "5002")
 }

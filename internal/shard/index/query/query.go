@@ -11,6 +11,7 @@
 //	scan.go      one bucket's rows, and checking them on read
 //	reading.go   taking a page's entries at one moment
 //	total.go     counting a range of any length
+//	turns.go     making only a few long totals at a time
 //	kept.go      the totals that an index keeps
 //	entrants.go  counting a record in only one bucket of a spread value
 //	whole.go     this shard's part in a scan of the whole index
@@ -202,7 +203,7 @@ func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
 // Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
 func (s *Server) Tick() {
 	s.checks, s.ticks = 0, s.ticks+1
-	s.dropEndedTotals()
+	s.giveTurns()
 	s.dropLateWatches()
 	if len(s.departures.all) > 0 {
 		s.departures.trim(s.env.Now())

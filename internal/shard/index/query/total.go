@@ -25,6 +25,7 @@ type total struct {
 	digests []uint64
 	// removed has the entries that were removed from there since the last reading.
 	removed []candidate
+	turn    turn
 }
 
 func (sc *scan) beginTotal() {
@@ -77,20 +78,30 @@ func (sc *scan) countOn() {
 		}
 	}
 	sc.found = sc.found[:0]
-	switch {
+	switch late := env.Now() > (sc.halfTime+sc.req.Deadline)/2; {
 	case len(sc.pending) == 0 && sc.readTo == nil:
-		sc.total = nil
-		sc.deliver(page{tally: t.tally, digests: t.digests, lag: sc.lag})
+		sc.endTotal(page{tally: t.tally, digests: t.digests, lag: sc.lag})
 	case sc.plan.kept:
 		sc.round()
-	case env.Now() > (sc.halfTime+sc.req.Deadline)/2 || sc.req.Abandoned() || len(t.digests)*digestBytes > sc.plan.pageBytes:
-		sc.total = nil
-		sc.deliver(page{stoppedEarly: true, lag: sc.lag})
-	case len(sc.pending) > 0:
+	case late && t.turn.crowdedOut(env.Now()):
+		sc.refuseTotal()
+	case late || sc.req.Abandoned() || len(t.digests)*digestBytes > sc.plan.pageBytes:
+		sc.endTotal(page{stoppedEarly: true, lag: sc.lag})
+	case len(sc.pending) > 0 && sc.readTo == nil && !t.turn.has: // It has no more than one stretch.
 		sc.round()
+	case len(sc.pending) > 0:
+		sc.inTurn(sc.round)
 	default:
-		env.After(0, func() { env.Share(sc.req, sc.readStretch) })
+		sc.inTurn(func() { env.After(0, func() { env.Share(sc.req, sc.readStretch) }) })
 	}
+}
+
+func (sc *scan) endTotal(pg page) {
+	hadTurn := sc.total.turn.has
+	if sc.total = nil; hadTurn {
+		sc.server.giveTurns()
+	}
+	sc.deliver(pg)
 }
 
 // NoteVisible must be called as the Entries begin to reflect some mutations.

@@ -1,0 +1,28 @@
+# A crowd of counts collapsed the cluster, and it stayed down
+
+**Found by** an outside test, with no fault.
+
+**How it showed.** Three nodes of one CPU counted a merchant's 40,000 orders about 40 times a second. After 6 s at three times that, and back at half, hardly any count was answered, and most writes were refused, with no end.
+
+**Cause.** All open totals read their stretches in turn, so all ran out of time together. The caller takes that to mean that the value is too large, and begins a census of the whole table.
+Those kept the lanes busy, so the next totals were late too.
+
+| Option | |
+|---|---|
+| One total at a time for each shard | One huge value would have all other long totals refused. |
+| Share identical totals | It helps only a crowd on one query, and a total needs all of its own time. |
+| **One at a time for each value, and four values at most** | Chosen. |
+
+**Fix** (`index/query/turns.go`). A total that needs more than its first stretch waits for a turn, oldest first, and is `overloaded` after a quarter of its time. One that runs out of time beside others is
+`overloaded` too, unless its own turn took a second. A turn lapses while its checks take over 100 ms, so a locked record holds up no other total.
+
+| The script, one run each on a busy machine | Capacity | Counts a second in the crowd | From 10 to 30 s after it | Writes refused |
+|---|--:|--:|--:|--:|
+| Before | 44 | 0.2 | 0 of 22 | All, at the end |
+| After | 37 | 31 | 18 of 18 | None |
+
+**Cost.** Two totals of one value no longer overlap their checks. A refused total has read one stretch in vain.
+
+**What is left.** A total that is late only because other work fills its lane still leads to a census, and censuses take no turns.
+
+**Tests.** `TestLongTotalsTakeTurnsAndTheExcessIsRefused` failed without it. `TestALongTotalThatWaitsForARecordKeepsNoOtherFromItsTurn` has the lapse.

@@ -160,7 +160,7 @@ func (m *Mender) lend(to api.NodeID, query *wire.Mend) {
 // hasPassed reports whether this log reaches the end of another's hole, behind which that has entries. It may still be unable
 // to lend: it has trimmed those entries, or lacks the anchor. A question for a tail is no hole, so two logs do not keep asking each other.
 func (m *Mender) hasPassed(h raftlog.Hole) bool {
-	return h.Anchor >= h.Last && h.Last <= m.Replica.Last().Index
+	return h.First <= h.Last && h.Last <= h.Anchor && h.Last <= m.Replica.Last().Index
 }
 
 // takesTail reports whether this replica takes the entries that a damaged one has beyond its log. One that is in Raft does so only as a

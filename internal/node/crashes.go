@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"os"
@@ -57,11 +58,19 @@ func openCrashes(dir, program string, now time.Time, log *slog.Logger) *crashes 
 // thisProgram tells builds apart by their files, since not all have a version.
 func thisProgram() string {
 	path, _ := os.Executable()
-	info, err := os.Stat(path)
+	return programAt(path)
+}
+
+// programAt goes by the start of a file, where Go puts a hash of the build. The file's time would change whenever the same build is installed again.
+func programAt(path string) string {
+	file, err := os.Open(path)
 	if err != nil {
 		return "unknown"
 	}
-	return fmt.Sprintf("%x-%x", info.Size(), info.ModTime().UnixNano())
+	defer file.Close()
+	start := make([]byte, 32<<10)
+	n, _ := file.ReadAt(start, 0)
+	return fmt.Sprintf("%x", sha256.Sum256(start[:n]))[:16]
 }
 
 func (c *crashes) Repeated(replica api.ReplicaID) bool { return c.repeated[replica] }

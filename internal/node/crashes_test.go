@@ -1,7 +1,10 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -26,5 +29,19 @@ func TestALeaderRestsLongerAfterEachCrash(t *testing.T) {
 	open("this", 25*time.Hour).NoteLeading(7)
 	if rest := open("this", 0).Rest(7); rest != 0 {
 		t.Errorf("after the first crash of another day it rests for %v", rest)
+	}
+}
+
+func TestABuildThatIsInstalledAgainIsTheSameProgram(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ledgerline")
+	install := func(content string, at time.Time) string {
+		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, at, at)); err != nil {
+			t.Fatal(err)
+		}
+		return programAt(path)
+	}
+	first, again, other := install("one", time.Unix(1, 0)), install("one", time.Unix(2, 0)), install("two", time.Unix(2, 0))
+	if first != again || first == other {
+		t.Errorf("one build is %s and %s, and another %s", first, again, other)
 	}
 }

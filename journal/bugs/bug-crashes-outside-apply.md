@@ -18,6 +18,10 @@ takes entries, so no rule of safety is touched, and the shard comes back unaided
 
 **Cost.** One `defer` for each event, which we did not time.
 
+**Two flaws that a loaded machine showed.** The test's first form wanted six crashes, but two replicas that rest already leave a third with the shortest log unelected. It now wants four.
+And we counted up to twelve: the notes named the program by its file's time, which other tests changed by building it again, so the nodes forgot their crashes. They now go by the hash that Go puts
+at the start of the file (`TestABuildThatIsInstalledAgainIsTheSameProgram`).
+
 **Not covered.** A panic outside any replica's work, on another goroutine, or while a replica is opened. A bug that strikes only one node's leader crashes it again whenever it is handed the lead.
 
 **Tests.** `TestARequestThatKeepsCrashingLeadersStopsOnlyItsShard`, which failed before with "the nodes keep crashing", and `TestALeaderRestsLongerAfterEachCrash`.

@@ -38,3 +38,8 @@ We made no rule of that. It would take a new field in the answer, and help only 
 If the lost entries are in no other log, and a partner has rebooted, that partner may be an old copy which had acknowledged them.
 `TestAShardWaitsForLostEntriesThatARebootedDiskMayHaveForgotten` plays that history, in which the right disk brings the write back. `TestAShardWithADamagedReplicaRejoinsUnaided`
 is the other, and stays an expected failure.
+
+## Another gap in the simulation's operator
+
+Seed 7100771 failed with and without these changes. Of a catalog's five replicas one had been dead since an earlier act, a second lost its disk, and a third rebooted. The wait was right, and the reports named
+the first machine. But the operator knew only of the one that was lost in this act. It now gives up that one too, if the same check finds that the shard must wait. The seed then passes.

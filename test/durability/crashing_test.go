@@ -93,7 +93,7 @@ func TestARequestThatKeepsCrashingLeadersStopsOnlyItsShard(t *testing.T) {
 			t.Fatal("the nodes keep crashing")
 		}
 	}
-	if crashes < 6 {
+	if crashes < 4 { // Two that rest are enough, if the third has the shortest log.
 		t.Fatalf("only %d crashes were staged", crashes)
 	}
 

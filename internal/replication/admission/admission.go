@@ -56,6 +56,11 @@ const (
 	ample = 1.25
 	// Between ticks, no more than so many times the quota may queue for the lane.
 	writesQueued, lookupsQueued = 1, 4
+	// A quota takes most of a second to set in, and a surge brings seconds of work meanwhile. Working that off makes the lane miss heartbeats
+	// and leases, after which each request costs more. So in a surge no more than so many times what it has carried in a tick may be open.
+	surgeWritesOpen, surgeLookupsOpen = 5, 10
+	// The quota is not cut below this part of what the lane answers. A delay is then the doing of requests that it has already taken.
+	leastOfAnswered = 0.5
 
 	// So few clients are never refused, however slow the lane: they are not the
 	// cause, and turning them away would not help. For lookups it is lookupsQueued times as many.
@@ -97,6 +102,9 @@ type Controller struct {
 	lookups, writes demand
 	open            atomic.Int32 // clients' requests that are not yet answered
 	drawn           atomic.Uint64
+	// done counts the answers since the last tick, and answered is how many a tick has lately had.
+	done     atomic.Int32
+	answered float64
 	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
 	bearing atomic.Bool
 	// swamped is what Helpless reports.
@@ -115,6 +123,7 @@ type demand struct {
 	arrived atomic.Int32 // since the last tick
 	refused atomic.Int32 // the share that is to be
 	backlog atomic.Int32 // of the lane, at which all are
+	open    atomic.Int32 // requests of either kind, at which all are
 	offered float64      // in a tick, lately
 }
 
@@ -184,6 +193,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.tickedAt = now
 	c.lookups.measure(ticks)
 	c.writes.measure(ticks)
+	c.answered += (float64(c.done.Swap(0))/ticks - c.answered) / 4
 	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
 	if c.lookups.offered >= 1 && !c.peers.Missing {
 		target = c.shedAfter / leeway
@@ -227,6 +237,17 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, leastCarried))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
+	c.boundSurge(delay >= c.shedAfter/leeway && !c.familiar(offered) && now >= c.burstUntil)
+}
+
+// boundSurge takes whether the lane is behind under more than it has lately carried.
+func (c *Controller) boundSurge(surge bool) {
+	each := math.Inf(1)
+	if surge {
+		each = max(c.carried, leastCarried)
+	}
+	c.writes.open.Store(int32(min(surgeWritesOpen*each, math.MaxInt32)))
+	c.lookups.open.Store(int32(min(surgeLookupsOpen*each, math.MaxInt32)))
 }
 
 // steer moves the quota towards that at which the delay is the target.
@@ -237,7 +258,8 @@ func (c *Controller) steer(delay, target time.Duration, offered, ticks float64) 
 			c.quota = min(c.quota, c.lookups.offered)
 		}
 		if float64(delay) > draining*float64(c.lastDelay) {
-			c.quota *= math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+			less := c.quota * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+			c.quota = max(less, min(c.quota, leastOfAnswered*c.answered))
 		}
 		return
 	}
@@ -309,7 +331,10 @@ func (c *Controller) Admit(a Arrival) (admitted bool, refusal Refusal) {
 }
 
 // Done says that a request which was admitted has been answered.
-func (c *Controller) Done() { c.open.Add(-1) }
+func (c *Controller) Done() {
+	c.open.Add(-1)
+	c.done.Add(1)
+}
 
 // Open returns how many requests are admitted and not yet answered.
 func (c *Controller) Open() int { return int(c.open.Load()) }
@@ -321,7 +346,7 @@ func (c *Controller) refusedShare(a Arrival) (int, cause.Shortage) {
 	}
 	kind.arrived.Add(1)
 	forEngine := int(a.EngineBehind * whole)
-	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load())
+	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load()) || c.Open() > int(kind.open.Load())
 	switch {
 	case a.Backlog > fullBacklog, a.Backlog > maxBacklog && !a.Light():
 		return whole, cause.LaneQueue

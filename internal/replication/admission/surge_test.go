@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// server is a lane that answers so many requests in a tick. The others stay open.
+type server struct {
+	*Controller
+	now      time.Duration
+	capacity int
+	// Once more than holds are open its turns are long, and they stay so however few it takes.
+	holds int
+}
+
+// tick returns how many requests it has taken, and how many it has answered.
+func (s *server) tick(write bool, offered int) (taken, answered int) {
+	for range offered {
+		if admitted, _ := s.Admit(Arrival{Write: write, Light: func() bool { return false }}); admitted {
+			taken++
+		}
+	}
+	answered = min(s.Open(), s.capacity)
+	for range answered {
+		s.Done()
+	}
+	delay := shard.TickInterval * time.Duration(s.Open()) / time.Duration(s.capacity)
+	if s.holds > 0 && s.Open() > s.holds {
+		delay = 150 * time.Millisecond
+	}
+	s.now += shard.TickInterval
+	s.Tick(s.now, delay)
+	return taken, answered
+}
+
+func TestASurgeLeavesLittleWorkOpenBeforeTheQuotaSetsIn(t *testing.T) {
+	for write, most := range map[bool]int{true: 6 * leastCarried, false: 11 * leastCarried} {
+		s := &server{Controller: New(DefaultShedAfter, 1), capacity: 500}
+		for range 200 {
+			s.tick(write, 300)
+		}
+		open, served := 0, 0
+		for range 100 {
+			_, answered := s.tick(write, 2500)
+			open, served = max(open, s.Open()), served+answered
+		}
+		if open > most || served < 100*s.capacity*8/10 {
+			t.Errorf("writes %v: up to %d are open, and %d answered in a tick, of a capacity of %d", write, open, served/100, s.capacity)
+		}
+	}
+}
+
+func TestTheQuotaOutlastsTheDrainingOfALongQueue(t *testing.T) {
+	s := &server{Controller: New(DefaultShedAfter, 1), capacity: 250, holds: 250}
+	s.tick(write, 10_000)
+	served := 0
+	for range 160 {
+		_, answered := s.tick(write, 1000)
+		served += answered
+	}
+	if served < 160*s.capacity*8/10 {
+		t.Errorf("%d are answered in a tick, of a capacity of %d", served/160, s.capacity)
+	}
+}

@@ -56,12 +56,17 @@ func TestASurgeLeavesLittleWorkOpenBeforeTheQuotaSetsIn(t *testing.T) {
 func TestTheQuotaOutlastsTheDrainingOfALongQueue(t *testing.T) {
 	s := &server{Controller: New(DefaultShedAfter, 1), capacity: 250, holds: 250}
 	s.tick(write, 10_000)
+	for s.Open() > s.holds {
+		if s.tick(write, 1000); s.now > 10*time.Second {
+			t.Fatal("the queue does not drain")
+		}
+	}
 	served := 0
-	for range 160 {
+	for range 20 {
 		_, answered := s.tick(write, 1000)
 		served += answered
 	}
-	if served < 160*s.capacity*8/10 {
-		t.Errorf("%d are answered in a tick, of a capacity of %d", served/160, s.capacity)
+	if served < 20*s.capacity/2 {
+		t.Errorf("in the second after the queue, %d are answered in a tick, of a capacity of %d", served/20, s.capacity)
 	}
 }

@@ -3,10 +3,11 @@
 
     bench/overload.py ./ledgerline [NODES_PROGRAM]
 
-Each case has 16 CPUs, of which the nodes share three, and as many cases run at once as there is room for. The capacity is the most that
-was answered at either of two rates around it. A line gives that, how many times it the flood was, the share of it that was still answered, the
-p99 of a refusal, the calls that failed in other ways, the memory's growth in the flood's last two seconds, and the share of a light load that
-was answered 3 s later. journal/cluster/overload.md has the results.
+Each case has 16 CPUs, of which the nodes share three, and as many cases run at once as there is room for. The capacity
+is the most that was answered at either of two rates around it. A line gives that, how many times it the flood was, the
+share of it that was still answered, the p99 of a refusal, the calls that failed in other ways, the memory's growth in
+the flood's last two seconds, and the share of a light load that was answered 3 s later.
+journal/bugs/bug-surge-collapses-a-lane.md has the results.
 """
 
 import json

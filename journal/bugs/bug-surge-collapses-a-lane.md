@@ -1,0 +1,50 @@
+# A sudden surge left a fraction of the capacity
+
+**Found by** `bench/overload.py`, which we wrote to check that at four times the capacity 80% of it is still answered, for each kind of call.
+Earlier checks took the capacity from the limits on the p99, or from a machine that was short of CPU, and so offered too little.
+
+## How it showed
+
+Three nodes shared three CPUs of a quiet machine, and the flood lasted 4 s. The capacity is the most that was answered at either of two rates near it. These are three runs each, in turn, before the fix.
+The figures are the percent of the capacity that was answered in the flood, which was 2.1 to 8.6 times the capacity.
+
+| | Go client, 0.2.0 | Go client, e880fc8d | HTTP, 0.2.0 | HTTP, e880fc8d |
+|---|---|---|---|---|
+| Logins | 28, 42, 38 | **27, 35, 23** | 135, 100, 118 | 100, 128, 118 |
+| Pages | 32, 33, 32 | 85, 84, **41** | 112, 95, 121 | 120, 104, 100 |
+| Orders, each with a token's page | 37, 29, 90 | **74, 50,** 80 | 43, 42, 68 | **46, 30, 49** |
+| Creates and closes | 44, 32, 59 | **78, 45, 66** | 71, 58, 71 | 80, 98, **51** |
+| Updates | 70, 43, 28 | **63, 33, 59** | 101, 108, 98 | 82, 108, 93 |
+| Sign-ups | 53, 47, 59 | **42, 68, 58** | 53, 71, 65 | **69, 53, 74** |
+| Changes of email | 63, 55, 57 | **46, 64, 73** | cut off, 91, 84 | 97, 84, 90 |
+
+In every case 99% or more of a light load was answered 3 s after the flood. The generator keeps at most 30,000 calls under way, so much of a flood was never sent. By HTTP its connections bound the calls too, and so lookups were not refused but waited.
+
+## The causes
+
+A trace of each tick of admission showed two.
+
+**Nothing bounded what was let in before the quota set in.** Refusing lookups takes eight ticks of delay and several cuts, which was 0.8 to 1.1 s. By then a lane had 16,000 to 30,000 open. The bound on its queue counted only posts, and these waited in the fair queue or for other shards.
+While it worked them off, a peer counted as down, shards held elections, and logins read their base shards. One run fell to 136 logins a second, of 100,000.
+
+**The quota was cut for as long as that queue took to drain.** Turns stay long while it does, whatever comes in. The quota for sign-ups fell from 883 a tick to 5, and was back at 36 only 1.2 s later.
+
+## The fix
+
+- While a lane is behind under more than it has lately carried, at most five ticks' worth may be open when a write comes, and ten when a lookup does. That is at least 2,560 and 5,120. A failover's burst is exempt.
+- The quota is not cut below half of what the lane answers.
+
+| One CPU a node, on a busy machine; answered a second | Before | After |
+|---|---|---|
+| Logins, with 260,000 to 350,000 offered | 13,044; 29,735 | 99,134; 24,775; 58,300; 95,479; 63,480 |
+| Sign-ups, with 80,000 offered, in turn | 9,822; 5,895 | 16,616; 9,260 |
+
+We also tried counting the fair queue in the bound on posts: 96, 127, 45, 77 and 47 thousand logins. With both it was 108, 81 and 55. The runs cannot tell these apart, so we kept the one that touches only admission.
+
+**The tests** are `TestASurgeLeavesLittleWorkOpenBeforeTheQuotaSetsIn` and `TestTheQuotaOutlastsTheDrainingOfALongQueue`. Both failed before.
+
+**The cost.** A caller that opens thousands of requests at once on one lane is refused sooner.
+
+## What is left
+
+After a cut the quota grows by 2% a tick until the lane has been nearly idle for eight, which leaves a dip of one or two seconds. A refusal also costs a tenth or so of a write, so four refusals for each write take a third of the time.

@@ -41,6 +41,11 @@ func (r *Request) Writes() bool {
 	return r.GetWrite() != nil || r.GetTransact() != nil || r.GetBulkWrite() != nil
 }
 
+// Parts returns how many records a client's transaction or transactional get has, and 0 for any other request.
+func (r *Request) Parts() int {
+	return len(r.GetTransact().GetWrites()) + len(r.GetTransactGet().GetGets())
+}
+
 // Bulk reports whether a client's request is one that nobody waits for as they do for a lookup or a write. It is among the
 // first to be refused. Once taken it does not count as open, since it may wait for a change or for the lane's spare time.
 func (r *Request) Bulk() bool {

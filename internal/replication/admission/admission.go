@@ -61,6 +61,10 @@ const (
 	// cause, and turning them away would not help. For lookups it is lookupsQueued times as many.
 	fewOpen = 64
 
+	// A transaction with more parts than this is large. Even a few of those make more work than their rounds have time for, and
+	// are then made again. So a lane that has had a queue within queuedTicks takes none while it has maxParts of theirs open.
+	smallParts, maxParts, queuedTicks = 4, 256, 10
+
 	// Beyond this all but light accounts are refused. One account can reach it by itself.
 	maxBacklog = 1 << 15
 	// Beyond these everything is refused, and all writes.
@@ -97,6 +101,8 @@ type Controller struct {
 	lookups, writes demand
 	open            atomic.Int32 // clients' requests that are not yet answered
 	drawn           atomic.Uint64
+	// parts counts those of the large transactions among them. sinceQueue counts the ticks since work last waited for shedAfter.
+	parts, sinceQueue atomic.Int32
 	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
 	bearing atomic.Bool
 	// swamped is what Helpless reports.
@@ -106,6 +112,7 @@ type Controller struct {
 // New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
 func New(shedAfter time.Duration, seed uint64) *Controller {
 	c := &Controller{shedAfter: shedAfter, leastShedAfter: shedAfter, seed: seed, quota: math.Inf(1)}
+	c.sinceQueue.Store(queuedTicks)
 	c.Tick(0, 0)
 	return c
 }
@@ -182,6 +189,9 @@ func (c *Controller) Delay(average, standing time.Duration) time.Duration {
 func (c *Controller) Tick(now, delay time.Duration) {
 	ticks := max(float64(now-c.tickedAt)/float64(shard.TickInterval), 0.5)
 	c.tickedAt = now
+	if c.sinceQueue.Store(min(c.sinceQueue.Load()+1, queuedTicks)); delay >= c.shedAfter {
+		c.sinceQueue.Store(0)
+	}
 	c.lookups.measure(ticks)
 	c.writes.measure(ticks)
 	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
@@ -281,6 +291,8 @@ func (c *Controller) Load() sched.Load {
 // Arrival is a client's request, and the queues that it meets.
 type Arrival struct {
 	Write bool
+	// Parts is 0 unless it is a transaction or a transactional get.
+	Parts int
 	// Backlog is the work that waits for the lane, and LogBacklog the bytes that wait for the disk.
 	Backlog, LogBacklog int
 	// EngineBehind is the share of writes, from 0 to 1, that the engine wants refused. It is 0 for a lookup.
@@ -304,12 +316,21 @@ func (c *Controller) Admit(a Arrival) (admitted bool, refusal Refusal) {
 			return false, Refusal{why, chance}
 		}
 	}
-	c.open.Add(1)
+	if c.open.Add(1); a.Parts > smallParts {
+		c.parts.Add(int32(a.Parts))
+	}
 	return true, Refusal{}
 }
 
 // Done says that a request which was admitted has been answered.
 func (c *Controller) Done() { c.open.Add(-1) }
+
+// DoneWithParts is Done for a request that may have had Parts.
+func (c *Controller) DoneWithParts(parts int) {
+	if c.Done(); parts > smallParts {
+		c.parts.Add(-int32(parts))
+	}
+}
 
 // Open returns how many requests are admitted and not yet answered.
 func (c *Controller) Open() int { return int(c.open.Load()) }
@@ -329,6 +350,8 @@ func (c *Controller) refusedShare(a Arrival) (int, cause.Shortage) {
 		return whole, cause.LogBacklog
 	case a.EngineBehind >= 1:
 		return whole, cause.EngineBehind
+	case a.Parts > smallParts && c.parts.Load() >= maxParts && c.sinceQueue.Load() < queuedTicks && !a.Light():
+		return whole, cause.LaneBusy
 	case c.Open() <= few, share == 0 && !queued, a.Light():
 		return 0, cause.LaneBusy
 	case queued:

@@ -334,3 +334,35 @@ func TestLookupsThatEbbAndFlowAreShedByALaneThatStaysBehind(t *testing.T) {
 		t.Errorf("it takes %d lookups of 2000", c.lookups)
 	}
 }
+
+func TestALaneWithAQueueTakesLargeTransactionsByTheirParts(t *testing.T) {
+	c, now := New(DefaultShedAfter, 1), time.Duration(0)
+	tick := func(delay time.Duration) {
+		now += shard.TickInterval
+		c.Tick(now, delay)
+	}
+	takes := func(parts int, light bool) bool {
+		admitted, _ := c.Admit(Arrival{Write: true, Parts: parts, Light: func() bool { return light }})
+		return admitted
+	}
+	for range 20 {
+		if tick(0); !takes(20, false) {
+			t.Fatal("a lane that keeps up refuses one, as it would if they only waited for other shards")
+		}
+	}
+	if tick(DefaultShedAfter); takes(20, false) || !takes(3, false) || !takes(0, false) || !takes(20, true) {
+		t.Fatal("a lane with a queue does not refuse just the large ones of a busy account")
+	}
+	for range 9 {
+		c.DoneWithParts(20)
+	}
+	if !takes(100, false) || takes(20, false) {
+		t.Fatal("it does not take one more once there is room")
+	}
+	for range queuedTicks {
+		tick(0)
+	}
+	if !takes(20, false) {
+		t.Error("it still refuses them long after its queue has gone")
+	}
+}

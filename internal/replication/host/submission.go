@@ -17,6 +17,7 @@ type submission struct {
 	respond func(*wire.Reply)
 	// counted says that it counts as open. A bulk request does not, since it may wait for long without loading the lane.
 	counted bool
+	parts   int
 	// These are made once, since each would otherwise be an allocation.
 	onTurn  func()
 	onReply func(*wire.Reply)
@@ -30,7 +31,7 @@ func (w *worker) newSubmission(id api.ShardID, req *wire.Request, respond func(*
 		s = &submission{}
 		s.onTurn, s.onReply = s.serve, s.answer
 	}
-	s.worker, s.shard, s.respond, s.counted = w, id, respond, !req.Bulk()
+	s.worker, s.shard, s.respond, s.counted, s.parts = w, id, respond, !req.Bulk(), req.Parts()
 	if s.counted {
 		w.accounts.AddOpen(req.Account, 1)
 	} else {
@@ -52,7 +53,7 @@ func (s *submission) serve() {
 func (s *submission) answer(reply *wire.Reply) {
 	if w := s.worker; s.counted {
 		w.accounts.AddOpen(s.request.Account, -1)
-		w.admission.Done()
+		w.admission.DoneWithParts(s.parts)
 	}
 	s.respond(reply)
 	*s = submission{onTurn: s.onTurn, onReply: s.onReply}

@@ -509,6 +509,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
 - [A rotation of `*.log` on all machines stopped the cluster for good](bug-emptied-logs.md)
 - [Obsolete tables could pile up until the disk was full](bug-obsolete-tables-pile-up.md)
+- [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
 - [A copy that was started twice shut out its paused original](bug-copy-started-twice.md)
@@ -516,7 +517,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A count scanned the table for a `no-scans` key](bug-count-scans-for-a-no-scans-key.md)
 - [Two CSV files gave a column of an offline table two kinds](bug-two-kinds-in-an-offline-table.md)
 - [An index took the cursor of another](bug-cursor-of-another-index.md)
-- [A shard with a damaged replica waited for an operator (open)](bug-damaged-replica-waits.md)
+- [A shard with a damaged replica waited for an operator](bug-damaged-replica-waits.md)
 - [A bad sector in a small file kept its node down for good](bug-bad-sector-in-a-small-file.md)
 - [A node whose directory was deleted went on serving](bug-deleted-directory-goes-on-serving.md)
 - [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
@@ -573,6 +574,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A drain never ended beside the catalog's default of five](bug-drain-waits-for-five-catalog-replicas.md)
 - [A drain could end too soon, or be refused for a dropped table](bug-drain-ends-early-or-not-at-all.md)
 - [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
+- [A crash in a leader's code went from node to node without end](bug-crashes-outside-apply.md)
+- [Beside a dead node, shards served a moment before a partner could reboot](bug-shards-serve-before-a-partner-may-reboot.md)
+- [The recovery poll of a large cluster buried the catalog's members](bug-poll-buries-the-catalog.md)
+- [Revoking a node's certificate beside a dead node stopped the cluster](bug-revocation-stops-the-cluster.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
 - [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
 - [Bug 53: a slow rebuild started again for ever, and its test held only by its seed](bug-53-slow-rebuilds.md)

@@ -860,6 +860,7 @@ func (m *Index) CloneVT() *Index {
 	r.MinShards = m.MinShards
 	r.NormalizedLater = m.NormalizedLater
 	r.Strict = m.Strict
+	r.Restored = m.Restored
 	r.Mistyped = m.Mistyped.CloneVT()
 	r.FirstBuild = m.FirstBuild
 	if rhs := m.Ranges; rhs != nil {
@@ -2704,6 +2705,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.FirstBuild != that.FirstBuild {
+		return false
+	}
+	if this.Restored != that.Restored {
 		return false
 	}
 	if this.WithTable != that.WithTable {
@@ -5525,6 +5529,18 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Restored {
+		i--
+		if m.Restored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.FirstBuild != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBuild))
 		i--
@@ -7507,6 +7523,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.FirstBuild != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstBuild))
+	}
+	if m.Restored {
+		n += 3
 	}
 	if m.WithTable {
 		n += 3
@@ -14477,6 +14496,26 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restored = bool(v != 0)
 		case 116:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithTable", wireType)

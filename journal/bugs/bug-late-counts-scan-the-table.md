@@ -13,13 +13,16 @@ Those kept the lanes busy, so the next totals were late too.
 | Share identical totals | It helps only a crowd on one query, and a total needs all of its own time. |
 | **One at a time for each value, and four values at most** | Chosen. |
 
-**Fix** (`index/query/turns.go`). A total that needs more than its first stretch waits for a turn, oldest first, and is `overloaded` after a quarter of its time. One that runs out of time beside others is
-`overloaded` too, unless its own turn took a second. A turn lapses while its checks take over 100 ms, so a locked record holds up no other total.
+**Fix** (`index/query/turns.go`). A total that needs more than its first stretch waits for a turn, oldest first, and is `overloaded` after a quarter of its time. One that runs out of time is
+`overloaded` too if others have made most of the rounds during its turn, unless its own share took a second. A turn lapses while its checks take over 100 ms, so a locked record holds up no other total.
 
 | The script, one run each on a busy machine | Capacity | Counts a second in the crowd | From 10 to 30 s after it | Writes refused |
 |---|--:|--:|--:|--:|
 | Before | 44 | 0.2 | 0 of 22 | All, at the end |
 | After | 37 | 31 | 18 of 18 | None |
+
+**A regression.** At first any other long total at the same instant counted as a crowd. A tester's sum with a timeout of 1 s was then refused 34 times of 34, beside a count that took 3% of the time.
+`TestATotalThatIsTooLargeForItsTimeSaysSoBesideAShortOne` failed with that rule.
 
 **Cost.** Two totals of one value no longer overlap their checks. A refused total has read one stretch in vain.
 

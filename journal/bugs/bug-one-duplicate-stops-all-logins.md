@@ -20,8 +20,11 @@ a record whose long key made its entry too large had it, and one with a short ke
 `TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` shows that. Passing over only the records that have no valid value would
 not do so. 
 **Records without a value are passed over since.** A list or a map in an indexed field, or a value that is too long for any key, is nothing that a login could name or a sign-up could take.
-So the gap shows in no answer, and the rebuild's scan goes on (`PassesOver`). That needs no new format. The catalog does not list them, since it would have to wait for every scan's last report first:
-`index verify` does, a write that keeps such a value is `invalid`, and a resharding fails over it and says so. `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` was the expected failure.
+So the gap shows in no answer, and the rebuild's scan goes on (`PassesOver`). From format 7 it lists them with the records of another type. A write that keeps such a value is `invalid`, and a resharding fails over it and says so.
+`TestAUniqueRebuildServesBesideARecordThatItCannotIndex` was the expected failure.
+
+**A regression of that fix.** At first only a rebuild passed over them, and nothing listed them. A tester found that the primary then ran on with a clean `status`, while no standby could build the index,
+and `promote` failed. So the unique builds of restores and standbys pass over them too (`TestARestoresUniqueIndexListsARecordWithoutAValue`). The price is that such a build waits for each scan's last report.
 
 **Still open** are records that hold a value: one of 3 KB or more beside a long key, two at one path, or the sound elements of a bad list (`TestAUniqueRebuildPassesOverNoRecordThatHasAValue`).
 To serve beside those, the index would have to keep values that have no entry, and hear when they are let go.

@@ -354,3 +354,18 @@ func TestALongTotalThatWaitsForARecordKeepsNoOtherFromItsTurn(t *testing.T) {
 	undecided.Release()
 	waiting.totals(2501, "5002")
 }
+
+// Its caller counts the table instead. A refusal would only have it try again, for ever.
+func TestATotalThatIsTooLargeForItsTimeSaysSoBesideAShortOne(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(12_000, "2")
+	for i := range 1500 {
+		s.put(fmt.Sprint("other", i), `"merchant":2,"open":true,"at":1`).succeeds()
+	}
+	orders := s.ready(openOrders())
+	orders.shard().Busy = 50 * time.Millisecond
+	large, q := &call{scenario: s}, &api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":1`)}
+	orders.shard().Submit(&wire.Request{Op: &wire.Request_Query{Query: q}}, 600*time.Millisecond, func(reply *wire.Reply) { large.reply = reply })
+	orders.query(&api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":2`)}).totals(1500, "")
+	s.expect(large.succeeds().reply.GetQuery().StoppedEarly, "it has ended in time")
+}

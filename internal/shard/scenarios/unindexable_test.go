@@ -134,3 +134,16 @@ func TestAUniqueRebuildPassesOverNoRecordThatHasAValue(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoresUniqueIndexListsARecordWithoutAValue(t *testing.T) {
+	s := begin(t)
+	s.signUp("ann", "a@x").succeeds()
+	s.put("bob", `"email":["b@x"]`).succeeds()
+	emails := s.define(unique("email"))
+	emails.Restored = true
+	emails.becomes(api.Index_BUILDING)
+	s.RunUntil(emails.scansEnded)
+	scan := s.home("bob").Report().Base.Scans[0]
+	s.expect(len(scan.Unindexable) == 0 && scan.Mistyped.GetCount() == 1, "the scan reports %v", scan)
+	emails.finish().lookUp("a@x").shows("ann")
+}

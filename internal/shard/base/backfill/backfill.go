@@ -57,10 +57,9 @@ type Build struct {
 	CountsMistyped bool
 }
 
-// PassesOver reports whether the build may become ready without an unindexable record, which a restore has brought back.
-// Logins and sign-ups wait for the rebuild of a unique index, and such a record bears on none of them.
+// PassesOver reports whether the build counts an unindexable record as one of another type, and goes on.
 func (b *Build) PassesOver(doc record.Doc) bool {
-	return topology.MustEnforce(b.Index) && b.Schema.HasNoValue(doc)
+	return b.CountsMistyped && topology.PassesOverValueless(b.Index) && b.Schema.HasNoValue(doc)
 }
 
 // Shard is what a Backfiller needs of its leader.

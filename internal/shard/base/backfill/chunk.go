@@ -189,8 +189,11 @@ func (d *delivery) noteLeftOut(table *api.Table, key []byte, doc record.Doc, uni
 			*first = append(*first, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(why).Message})
 		}
 	}
-	switch mistyped := d.build.Schema.CheckTypes(nil, doc); {
-	case unindexable != nil && d.build.PassesOver(doc):
+	mistyped := d.build.Schema.CheckTypes(nil, doc)
+	if unindexable != nil && d.build.PassesOver(doc) {
+		mistyped, unindexable = unindexable, nil
+	}
+	switch {
 	case unindexable != nil, mistyped != nil && d.build.Strict:
 		list(&p.Unindexable, cmp.Or(unindexable, mistyped))
 	case mistyped != nil && d.build.CountsMistyped:

@@ -128,10 +128,12 @@ type Server struct {
 	// queuedScans counts those that wait for the lane to have time.
 	queuedScans int
 	// totals holds the scans that are counting. See NoteVisible.
-	totals     []*scan
-	watches    watches
-	departures departures
-	spareRows  []state.Entry // see recycle
+	totals []*scan
+	// roundsInTurn counts the rounds that totals have made in their turns.
+	roundsInTurn int
+	watches      watches
+	departures   departures
+	spareRows    []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
 	// lacksGrants says that it may lack a holder of any value then, since a claim may have been granted early.

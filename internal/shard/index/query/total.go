@@ -83,7 +83,7 @@ func (sc *scan) countOn() {
 		sc.endTotal(page{tally: t.tally, digests: t.digests, lag: sc.lag})
 	case sc.plan.kept:
 		sc.round()
-	case late && t.turn.crowdedOut(env.Now()):
+	case late && sc.crowdedOut():
 		sc.refuseTotal()
 	case late || sc.req.Abandoned() || len(t.digests)*digestBytes > sc.plan.pageBytes:
 		sc.endTotal(page{stoppedEarly: true, lag: sc.lag})

@@ -20,7 +20,7 @@ const (
 	idleTurn = 100 * time.Millisecond
 	// A total waits for its turn for one part in so many of its time.
 	waitingShare = 4
-	// A total that runs out of time beside others has shown that its value is large only if its turn was this long.
+	// A total that has had the shard to itself for so long in all has shown that its value is large.
 	longTurn = time.Second
 )
 
@@ -32,15 +32,16 @@ type turn struct {
 	// Once it has its turn, that began at since, and its last round ended at activeAt.
 	has             bool
 	since, activeAt time.Duration
-	// crowded says that it has shared the shard with another that needed a turn.
-	crowded bool
+	// own counts its rounds since then. The shard's totals had made roundsBefore.
+	own, roundsBefore int
 }
 
 // inTurn calls resume, now or once the total has its turn.
 func (sc *scan) inTurn(resume func()) {
 	t, now := &sc.total.turn, sc.server.env.Now()
 	if t.has {
-		t.activeAt = now
+		t.activeAt, t.own = now, t.own+1
+		sc.server.roundsInTurn++
 		resume()
 		return
 	}
@@ -51,24 +52,21 @@ func (sc *scan) inTurn(resume func()) {
 // giveTurns must be called when a turn may have ended, and at each tick.
 func (s *Server) giveTurns() {
 	s.dropEndedTotals()
-	now, needTurns := s.env.Now(), 0
+	now := s.env.Now()
 	var values [][]byte
 	for _, sc := range s.totals {
 		t := &sc.total.turn
 		if t.has && now-t.activeAt < idleTurn {
 			values = append(values, sc.plan.Value)
 		}
-		if t.has || t.resume != nil {
-			needTurns++
-		}
 	}
 	for _, sc := range s.totals {
 		t := &sc.total.turn
-		switch t.crowded = t.crowded || needTurns > 1; {
+		switch {
 		case t.resume == nil:
 		case len(values) < maxTurns && !slices.ContainsFunc(values, func(v []byte) bool { return bytes.Equal(v, sc.plan.Value) }):
 			s.env.After(0, t.resume)
-			t.resume, t.has, t.since, t.activeAt = nil, true, now, now
+			t.resume, t.has, t.since, t.activeAt, t.roundsBefore = nil, true, now, now, s.roundsInTurn
 			values = append(values, sc.plan.Value)
 		case now >= t.refuseAt:
 			s.env.After(0, sc.refuseTotal)
@@ -78,8 +76,11 @@ func (s *Server) giveTurns() {
 }
 
 // crowdedOut reports whether a total that has run out of time may have done so only because of others.
-func (t *turn) crowdedOut(now time.Duration) bool {
-	return t.crowded && (!t.has || now-t.since < longTurn)
+// That is so if they have made most of the rounds of its turn, unless its own share of that was long all the same.
+func (sc *scan) crowdedOut() bool {
+	t := &sc.total.turn
+	all := sc.server.roundsInTurn - t.roundsBefore
+	return t.has && all > 2*t.own && (sc.server.env.Now()-t.since)*time.Duration(t.own)/time.Duration(all) < longTurn
 }
 
 func (sc *scan) refuseTotal() {

@@ -23,6 +23,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Transactions
 
+- [Large transactions collapsed the cluster (partly open)](bug-large-transactions-collapse.md)
 - [Transactions on busy records collapsed, or timed out in place of being refused](bug-transactions-on-busy-records-collapse.md)
 - [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
 - [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)

@@ -24,7 +24,7 @@ So the gap shows in no answer, and the rebuild's scan goes on (`PassesOver`). Fr
 `TestAUniqueRebuildServesBesideARecordThatItCannotIndex` was the expected failure.
 
 **A regression of that fix.** At first only a rebuild passed over them, and nothing listed them. A tester found that the primary then ran on with a clean `status`, while no standby could build the index,
-and `promote` failed. So the unique builds of restores and standbys pass over them too (`TestARestoresUniqueIndexListsARecordWithoutAValue`). The price is that such a build waits for each scan's last report.
+and `promote` failed. So the unique builds of restores and standbys pass over them too (`TestARestoresUniqueIndexListsARecordWithoutAValue`). Such a build waits for the last report of each scan that is reported at all, so its list can lack the records of a silent shard.
 
 **Still open** are records that hold a value: one of 3 KB or more beside a long key, two at one path, or the sound elements of a bad list (`TestAUniqueRebuildPassesOverNoRecordThatHasAValue`).
 To serve beside those, the index would have to keep values that have no entry, and hear when they are let go.

@@ -110,7 +110,7 @@ func (c *checker) checkProgress() {
 		return
 	}
 	// Scans and checks are rare, and a share of so few says nothing. The audit demands one scan.
-	enough := map[string]int{"scan": 10, string(history.KindCheck): 30}
+	enough := map[string]int{"scan": 10, string(history.KindIndexScan): 30, string(history.KindCheck): 30}
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
 		t, mayRefuse := c.Calls[kind], kind == "new index" || kind == reusedName
 		if !mayRefuse && t.Sent >= enough[kind] && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
@@ -137,7 +137,7 @@ func (c *checker) count(op *history.Op) {
 		kind = "random table"
 	case op.Kind == history.KindCheck:
 		c.tally(string(history.KindUpdate), op) // A short run has too few checks to judge them by themselves.
-	case x == nil:
+	case x == nil, op.Kind == history.KindIndexScan:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.
 	case op.Search.Consistent:

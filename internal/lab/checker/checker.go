@@ -5,7 +5,8 @@
 // Versions put each record's writes in order, and the calls' times bound when
 // each version began and ended (life.go). Keys and unique values go to Porcupine
 // (keys.go, owners.go), and each page is compared with what its records may have
-// been and must have been while it was read (pages.go, walks.go). An expiry is a delete that nobody sent (expiry.go).
+// been and must have been while it was read (pages.go, walks.go, scans.go). A refused cursor needs a cause (cursors.go).
+// An expiry is a delete that nobody sent (expiry.go).
 // A name that is dropped and created again is first split into its lifetimes (lifetimes.go). A change feed is compared with those versions (feeds.go).
 // The parts of a transaction are judged as single calls, and then together (cycles.go, transactions.go).
 // Wherever a history allows
@@ -63,7 +64,8 @@ type Options struct {
 	// RealBounds says that the nodes had their real bounds on a page's work, so that one of a few small records may not stop early.
 	// The gain was not measured. It is off since schedules lower those bounds. Turn it on for real processes. See journal/testing/weakened-tests.md.
 	RealBounds bool
-	// ExactWalks demands that a walk by cursor has each record that matched throughout once, however it moved.
+	// ExactWalks demands that a walk by cursor has each record that matched throughout once, however it moved,
+	// and that it fails only for a cause. The history must then have its remakes.
 	// It is off since walks need data format 6 for that. Turn it on unless the run upgrades a cluster. See journal/indexes/exact-walks.md.
 	ExactWalks bool
 	// Timeout bounds Porcupine's search for one key or value; by default a
@@ -96,6 +98,8 @@ type Report struct {
 	Keys, Values, Rows, Changes, Open int
 	// Transactions counts those that were searched for cycles, transactional gets too.
 	Transactions int
+	// RefusedCursors counts the walks that ended in an error, and were searched for its cause.
+	RefusedCursors int
 }
 
 // Err is nil if the history passed, and otherwise explains the first
@@ -127,6 +131,9 @@ func (r *Report) String() string {
 		text.WriteByte('\n')
 	}
 	fmt.Fprintf(&text, "checked %d keys, %d unique values, %d rows and %d changes; %d writes stayed unknown", r.Keys, r.Values, r.Rows, r.Changes, r.Open)
+	if r.RefusedCursors > 0 {
+		fmt.Fprintf(&text, "\nsought the causes of %d refused cursors", r.RefusedCursors)
+	}
 	if r.Transactions > 0 {
 		fmt.Fprintf(&text, "\nsearched %d transactions for cycles", r.Transactions)
 	}
@@ -163,6 +170,13 @@ func History(h *history.History, options Options) *Report {
 	}
 	c.separateLifetimes()
 	c.sortOut()
+	for _, r := range h.Remakes {
+		for _, x := range c.indexes {
+			if x.Table == r.Table && (x.Name == r.Index || x.Local && r.Index == "") {
+				x.remakes = append(x.remakes, r)
+			}
+		}
+	}
 	for _, t := range c.tables {
 		c.checkKeys(t)
 		c.checkConserved(t)
@@ -172,6 +186,7 @@ func History(h *history.History, options Options) *Report {
 	c.checkOwners()
 	for _, x := range c.indexes {
 		c.checkPages(x)
+		c.checkIndexScans(x)
 		c.checkTotals(x)
 		c.checkIndexable(x)
 	}
@@ -239,7 +254,7 @@ func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 		return "a valid request must not get this error"
 	}
 	switch {
-	case t == nil || (x == nil && (op.Kind == history.KindQuery || op.Kind == history.KindDrop)):
+	case t == nil || (x == nil && (op.Search != nil || op.Kind == history.KindDrop)):
 		return "the history does not define this table or index"
 	case op.Failure != "":
 		return ""

@@ -15,8 +15,9 @@ type index struct {
 	// order holds the fields that order a value's rows, and shown those that a row has.
 	order, shown []string
 	// indexed holds the partition and sort fields, and dotted those of them, of the where and of the kept sums, that have a dot.
-	indexed, dotted []string
-	pages, totals   []*history.Op
+	indexed, dotted                      []string
+	pages, totals, scans, refusedCursors []*history.Op
+	remakes                              []history.Remake
 	// The promises hold from ready to dropped.
 	ready, dropped time.Duration
 	// It may refuse duplicates only from created to gone.
@@ -50,6 +51,10 @@ func (x *index) add(op *history.Op) {
 		if op.Failure == "" {
 			x.gone = min(x.gone, op.Done)
 		}
+	case refusesCursor(op):
+		x.refusedCursors = append(x.refusedCursors, op)
+	case op.Failure == "" && op.Kind == history.KindIndexScan:
+		x.scans, x.ready = append(x.scans, op), min(x.ready, op.Done)
 	case op.Failure == "" && op.Search != nil && op.Search.Count:
 		if x.ready = min(x.ready, op.Done); !op.StoppedEarly && op.Cursor == "" {
 			x.totals = append(x.totals, op)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -61,6 +60,9 @@ func (c *checker) checkKeys(t *table) {
 		}
 		s := search[register]{promise: P1, subject: l.key, equal: register.equal, seen: t.withExpiry(append(versionedSteps(l), otherSteps(l)...))}
 		if len(l.open) > 0 {
+			if c.guessOrder(l, s.seen) {
+				continue
+			}
 			s.all = func() []step[register] { return slices.Concat(s.seen, openSteps(l)) }
 		}
 		s.run(c)
@@ -88,12 +90,12 @@ func (c *checker) addAbsences(t *table, scan *history.Op) {
 // the order of their sending. If any order of those reads is possible, that one is.
 func versionedSteps(l *life) []step[register] {
 	type versioned struct {
-		version api.LSN
+		history.Row
 		step[register]
 	}
 	var all []versioned
 	write := func(w *history.Op, made history.Row, done time.Duration) {
-		all = append(all, versioned{made.Version, change(w.Sent, done,
+		all = append(all, versioned{made, change(w.Sent, done,
 			func(r register) (register, bool) { return r.write(w, made) }, fmt.Sprint("becomes version ", made.Version), w)})
 	}
 	for _, w := range l.acked {
@@ -106,14 +108,18 @@ func versionedSteps(l *life) []step[register] {
 	}
 	for _, rd := range l.reads {
 		if rd.Version != 0 {
-			all = append(all, versioned{rd.Version, change(rd.op.Sent, rd.op.Done,
+			all = append(all, versioned{rd.Row, change(rd.op.Sent, rd.op.Done,
 				func(r register) (register, bool) { return r.read(rd.Row) }, fmt.Sprint("is read as version ", rd.Version), rd.op)})
 		}
 	}
-	slices.SortStableFunc(all, func(a, b versioned) int { return cmp.Compare(a.version, b.version) })
+	slices.SortStableFunc(all, func(a, b versioned) int { return cmp.Compare(a.Version, b.Version) })
 	steps := make([]step[register], len(all))
 	for turn, v := range all {
 		steps[turn] = v.step
+		if turn == 0 || v.Version != all[turn-1].Version {
+			steps[turn].makes, steps[turn].shows = true, v.Record
+		}
+		steps[turn].inTurn = func(r register) bool { return r.turn == turn }
 		steps[turn].apply = func(r register) (register, bool) {
 			if r.turn != turn {
 				return r, false

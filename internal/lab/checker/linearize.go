@@ -22,6 +22,11 @@ type step[S any] struct {
 	op   *history.Op
 	// answer is set for a read, and is the same for reads that are possible in the same states.
 	answer string
+	// inTurn, unless nil, is false of the states in which the step must wait for an earlier version.
+	inTurn func(S) bool
+	// makes says that the step is the first to name its version, and shows is then that version's record.
+	makes bool
+	shows history.Record
 }
 
 // change returns a step that keeps its own place in the search, whatever it does.
@@ -46,8 +51,8 @@ type search[S any] struct {
 	all func() []step[S]
 }
 
-func (s search[S]) run(c *checker) {
-	model := porcupine.Model{
+func (s search[S]) model() porcupine.Model {
+	return porcupine.Model{
 		Init: func() any { return chained[S]{} },
 		// States are compared only after the same steps, and then the heads are the same too.
 		Equal: func(a, b any) bool { return s.equal(a.(chained[S]).state, b.(chained[S]).state) },
@@ -56,11 +61,18 @@ func (s search[S]) run(c *checker) {
 			return ok, next
 		},
 	}
+}
+
+func (s search[S]) finds(steps []step[S], timeout time.Duration) porcupine.CheckResult {
+	return porcupine.CheckOperationsTimeout(s.model(), operations(steps), timeout)
+}
+
+func (s search[S]) run(c *checker) {
 	steps := withoutSpanningReads(s.seen)
-	result := porcupine.CheckOperationsTimeout(model, operations(steps), c.Timeout)
+	result := s.finds(steps, c.Timeout)
 	if result != porcupine.Ok && s.all != nil {
 		steps = withoutSpanningReads(s.all())
-		result = porcupine.CheckOperationsTimeout(model, operations(steps), c.Timeout)
+		result = s.finds(steps, c.Timeout)
 	}
 	if result == porcupine.Ok {
 		return
@@ -69,7 +81,7 @@ func (s search[S]) run(c *checker) {
 	if result == porcupine.Unknown {
 		verdict = fmt.Sprintf("could not be shown linearizable within %v", c.Timeout)
 	}
-	_, info := porcupine.CheckOperationsVerbose(model, operations(steps), c.Timeout)
+	_, info := porcupine.CheckOperationsVerbose(s.model(), operations(steps), c.Timeout)
 	var longest []int
 	if orders := info.PartialLinearizations(); len(orders) > 0 && len(orders[0]) > 0 {
 		longest = slices.MaxFunc(orders[0], func(a, b []int) int { return cmp.Or(len(a)-len(b), slices.Compare(a, b)) })

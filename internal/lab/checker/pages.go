@@ -77,6 +77,7 @@ func (c *checker) checkPages(x *index) {
 		marks[[2]string{op.Client, op.Cursor}] = next
 		c.Rows += len(op.Rows)
 	}
+	walks.checkRefusals(c, x)
 }
 
 // completeSince returns the time as of which the answer to a query claims to be complete.

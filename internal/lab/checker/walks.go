@@ -22,10 +22,12 @@ type walks struct {
 	moves map[string][]move // by value
 	// gave has the page that last gave a cursor to a client, by walkKey.
 	gave map[string]*page
+	// givers has all that did, also of the cursors that turn a walk round.
+	givers map[string][]*page
 }
 
 func newWalks(stays map[string][]*stay) *walks {
-	w := &walks{moves: map[string][]move{}, gave: map[string]*page{}}
+	w := &walks{moves: map[string][]move{}, gave: map[string]*page{}, givers: map[string][]*page{}}
 	for value, list := range stays {
 		for _, s := range list {
 			if s.movedFrom != nil {
@@ -36,9 +38,14 @@ func newWalks(stays map[string][]*stay) *walks {
 	return w
 }
 
+// walkKey names a cursor of a client's query, whichever way that goes.
+func walkKey(op *history.Op, cursor string) string {
+	s := op.Search
+	return fmt.Sprintln(op.Client, cursor, s.Match, s.Lower, s.Upper, s.Filter)
+}
+
 func (p *page) walkKey(cursor string) string {
-	s := p.Search
-	return fmt.Sprintln(p.Client, cursor, s.Match, s.Lower, s.Upper, s.Descending, s.Filter)
+	return fmt.Sprint(walkKey(p.Op, cursor), p.Search.Descending)
 }
 
 // add takes the pages in the order in which they were sent.
@@ -52,6 +59,12 @@ func (w *walks) add(p *page) {
 	}
 	if p.Cursor != "" {
 		w.gave[p.walkKey(p.Cursor)] = p
+	}
+	for _, cursor := range []string{p.Cursor, p.Back} {
+		if cursor != "" {
+			key := walkKey(p.Op, cursor)
+			w.givers[key] = append(w.givers[key], p)
+		}
 	}
 }
 

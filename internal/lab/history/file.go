@@ -20,6 +20,7 @@ type line struct {
 	Feed  *Feed  `json:"feed,omitempty"`
 	Rise  *Rise  `json:"rise,omitempty"`
 
+	Remake      *Remake      `json:"remake,omitempty"`
 	FailedBuild *FailedBuild `json:"failed_build,omitempty"`
 	// End holds the format, and says that no call is still open. Without it a
 	// write may be missing, and every record that it wrote would look invented.
@@ -54,6 +55,9 @@ func (r *Recorder) Feed(f *Feed) { r.write(line{Feed: f}) }
 
 // Rise records when the data format rose.
 func (r *Recorder) Rise(rise Rise) { r.write(line{Rise: &rise}) }
+
+// Remake records that an index may have been made again.
+func (r *Recorder) Remake(remake Remake) { r.write(line{Remake: &remake}) }
 
 // FailedBuild records why a build failed.
 func (r *Recorder) FailedBuild(f FailedBuild) { r.write(line{FailedBuild: &f}) }
@@ -102,6 +106,8 @@ func Read(r io.Reader) (*History, error) {
 			h.Indexes = append(h.Indexes, *l.Index)
 		case l.FailedBuild != nil:
 			h.FailedBuilds = append(h.FailedBuilds, *l.FailedBuild)
+		case l.Remake != nil:
+			h.Remakes = append(h.Remakes, *l.Remake)
 		case l.Rise != nil:
 			rise = l.Rise
 		case l.End == format:

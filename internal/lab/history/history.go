@@ -18,6 +18,7 @@ type History struct {
 	Ops     []*Op
 	Events  []Event
 	Feeds   []*Feed
+	Remakes []Remake
 
 	FailedBuilds []FailedBuild
 }
@@ -102,6 +103,10 @@ func Merge(uncertainty time.Duration, parts ...*History) *History {
 			for i := range f.Changes {
 				f.Changes[i].Received += uncertainty
 			}
+		}
+		for _, r := range part.Remakes {
+			r.From, r.To = r.From-uncertainty, r.To+uncertainty
+			all.Remakes = append(all.Remakes, r)
 		}
 		all.Feeds = append(all.Feeds, part.Feeds...)
 		all.Ops = append(all.Ops, part.Ops...)

@@ -28,6 +28,8 @@ const (
 	KindQuery  Kind = "query"
 	KindCreate Kind = "create"
 	KindDrop   Kind = "drop"
+	// KindIndexScan reads all the values of an index.
+	KindIndexScan Kind = "index scan"
 )
 
 // Failure is an error's code as the HTTP API spells it, or empty for success.
@@ -99,6 +101,8 @@ type Op struct {
 	Rows   []Row   `json:"rows,omitempty"`
 	Cursor string  `json:"cursor,omitempty"`
 	LagMs  *uint32 `json:"lag_ms,omitempty"`
+	// Back is the cursor that turns the walk round.
+	Back string `json:"back,omitempty"`
 	// StoppedEarly says that a page has examined as much as one may.
 	StoppedEarly bool `json:"stopped_early,omitempty"`
 	// Count and Sums answer a query that counts.
@@ -200,6 +204,19 @@ func Scan(call Call, table string, pages []*api.ScanReply, err error) *Op {
 	return op
 }
 
+// IndexScan does the same for an index that has no `each`. Its lag is the greatest of its pages, or unknown if one of them is inexact.
+func IndexScan(call Call, table, index string, pages []*api.ScanReply, err error) *Op {
+	op := Scan(call, table, pages, err)
+	op.Kind, op.Index, op.Search = KindIndexScan, index, &Search{}
+	if err == nil && !slices.ContainsFunc(pages, func(p *api.ScanReply) bool { return p.LagMs == nil || p.Inexact }) {
+		op.LagMs = new(uint32)
+		for _, page := range pages {
+			*op.LagMs = max(*op.LagMs, *page.LagMs)
+		}
+	}
+	return op
+}
+
 // Query records one page.
 func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *Op {
 	op := newOp(call, KindQuery, req.Table, err)
@@ -211,10 +228,10 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	}
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs
-		op.StoppedEarly, op.Count, op.Sums = reply.StoppedEarly, reply.Count, reply.Sums
+		op.StoppedEarly, op.Count, op.Sums, op.Back = reply.StoppedEarly, reply.Count, reply.Sums, reply.PreviousCursor
 	}
 	if schema.GoesBack(req.Cursor) { // Such a page must keep the promises of its mirror image, which goes forward.
-		op.Search.Descending, op.Cursor = !req.Descending, reply.GetPreviousCursor()
+		op.Search.Descending, op.Cursor, op.Back = !req.Descending, reply.GetPreviousCursor(), reply.GetCursor()
 		slices.Reverse(op.Rows)
 	}
 	return op

@@ -82,9 +82,36 @@ func (k *call) weigh(t *try) {
 	}
 }
 
-// UnderProviso counts as a page's barrier. The scenarios check that such a page shows no hidden change too early.
+// invalidation is a change that its source has committed and hidden.
+type invalidation struct {
+	source api.ShardID
+	lsn    api.LSN
+	at     time.Duration
+}
+
+// checkNothingInDoubt is called as a page goes out under a proviso, which says only who led as the call began. A leader that was
+// elected since then may have got its lease before a hidden change, and trust the old entry. That is too rare to find, so no
+// such page may come from a leader that shows a hidden change, unless a barrier has passed that began after it.
+func (w *watched) checkNothingInDoubt() {
+	w.truth.invalidations = slices.DeleteFunc(w.truth.invalidations, func(change invalidation) bool {
+		return w.process.truths[change.source].hidden[change.lsn] == nil
+	})
+	leader := w.leader.(interface {
+		Shows(source api.ShardID, lsn api.LSN) bool
+	})
+	for _, change := range w.truth.invalidations {
+		if change.at > w.ledAt && leader.Shows(change.source, change.lsn) {
+			w.process.fail("shard %d sent a page under a proviso while it showed change %d of shard %d, which was hidden since its last barrier", w.id, change.lsn, change.source)
+		}
+	}
+}
+
+// UnderProviso counts as a page's barrier if nothing is in doubt. A lookup sees only what is logged, so nothing ever is.
 func (t watchedTerm) UnderProviso(req *shard.Request, answer func()) bool {
 	return t.Term.UnderProviso(req, func() {
+		if def := t.process.definitionOf(t.id); def != nil && !def.Unique && !t.truth.partial {
+			t.checkNothingInDoubt()
+		}
 		t.barrierAt = t.process.now
 		answer()
 	})

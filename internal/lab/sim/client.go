@@ -166,9 +166,17 @@ func (c *client) walk(req *api.QueryRequest, pages int, done func()) {
 	})
 }
 
-// scan reads a whole table, span by span. A span that has come to lie on several shards goes on at each, from the same key.
 func (c *client) scan(name string, done func()) {
-	left, sent := []*api.ScanRequest{{Table: name, Limit: 7, Span: schema.Segment(0, 1)}}, c.now
+	c.scanTable(&api.ScanRequest{Table: name}, func(call history.Call, pages []*api.ScanReply, err error) {
+		c.record(history.Scan(call, name, pages, err))
+		done()
+	})
+}
+
+// scanTable reads a whole table, span by span. A span that has come to lie on several shards goes on at each, from the same key.
+func (c *client) scanTable(req *api.ScanRequest, done func(history.Call, []*api.ScanReply, error)) {
+	req.Limit, req.Span = 7, schema.Segment(0, 1)
+	name, left, sent := req.Table, []*api.ScanRequest{req}, c.now
 	if c.pause > 0 {
 		left[0].Limit = 2
 	}
@@ -194,8 +202,7 @@ func (c *client) scan(name string, done func()) {
 				return
 			}
 			call.Sent = sent
-			c.record(history.Scan(call, name, pages, err))
-			done()
+			done(call, pages, err)
 		})
 	}
 	next()

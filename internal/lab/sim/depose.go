@@ -178,7 +178,7 @@ func (l *workload) churn(c *client, x *shopIndex, node api.NodeID, until time.Du
 
 // Barrier holds every barrier of a leader to the latest term, whether or not the answer would have differed.
 func (t watchedTerm) Barrier(req *shard.Request, done func()) {
-	latest, atOnce := t.truth.term, true
+	latest, began, atOnce := t.truth.term, t.process.now, true
 	t.Term.Barrier(req, func() {
 		switch p := t.process; {
 		case req.Leadership != nil: // The caller has yet to check.
@@ -187,7 +187,7 @@ func (t watchedTerm) Barrier(req *shard.Request, done func()) {
 		case atOnce:
 			p.fail("a barrier passed without a round, at shard %d: %T", t.id, req.Op)
 		}
-		t.barrierAt = t.process.now
+		t.barrierAt, t.ledAt = t.process.now, max(t.ledAt, began)
 		done()
 	})
 	atOnce = false

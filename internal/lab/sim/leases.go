@@ -34,6 +34,8 @@ type leases struct {
 	carrying map[string]bool
 	// hidden is a base shard's. For each change that nobody has been shown yet, it has what notes its removal.
 	hidden map[api.LSN]func()
+	// invalidations are the hidden changes that have a mutation here. Some may have been shown since.
+	invalidations []invalidation
 	// alsoHas is a shadow's. It lists, by source, the hidden changes that were sent here too.
 	alsoHas map[api.ShardID][]api.LSN
 	// hides lists, by source, the changes that this index shard was told to hide, and has not been told to show.
@@ -196,6 +198,7 @@ func (w *watched) noteCommit(c *wire.Commit) {
 			}
 			if e.Invalidates {
 				w.truth.hidden[e.Version] = remove
+				t.invalidations = append(t.invalidations, invalidation{w.id, e.Version, w.process.now})
 			} else {
 				remove()
 			}

@@ -215,9 +215,10 @@ func (m *machine) start(run uint64) {
 		Logs: p.logs, Engine: timedEngine{d.engine, p}, Open: p.open, Network: p, Log: m.logger(),
 		Restart: p.restartUnproven, RolledBack: func(api.NodeID) { p.restartUnproven() },
 		CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
-		Behind:   func() float64 { return m.behind },
-		CPUShare: func() float64 { return m.cpuShare },
-		Origin:   d.origin, StoreOrigin: func(origin fingerprint.Origin) error {
+		Behind:      func() float64 { return m.behind },
+		FlushIsNear: func() bool { return m.flushIsNear },
+		CPUShare:    func() float64 { return m.cpuShare },
+		Origin:      d.origin, StoreOrigin: func(origin fingerprint.Origin) error {
 			d.origin = origin
 			return nil
 		},
@@ -367,7 +368,9 @@ func (p *process) turn() {
 	if view := p.host.View(); !p.strays() && view.History().Compare(p.view.History()) == topology.Ahead {
 		p.watchFormat(view)
 		before := p.view
+		p.noteRemakes()
 		p.view = view
+		p.noteRemakes()
 		p.noteReady()
 		p.watchSteps(before)
 	}

@@ -98,6 +98,9 @@ func TestSchedules(t *testing.T) {
 	if failed == 0 && played >= 200 && *stride == 1 && *kind == "" && total.CatalogsGrown == 0 {
 		t.Error("no catalog came to five replicas by itself")
 	}
+	if failed == 0 && played >= 200 && *stride == 1 && *kind == "" && min(total.IndexScans, total.RefusedCursors) == 0 {
+		t.Errorf("%d scans of an index's shards were exact, and %d cursors were refused", total.IndexScans, total.RefusedCursors)
+	}
 	if failed == 0 && played >= 50 && total.Forwarded == 0 {
 		t.Error("no client had a try forwarded")
 	}
@@ -120,7 +123,7 @@ func isOf(seed uint64, kinds string) bool {
 		"deposing": w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
 		"shadowing": w.shadowing, "twins": w.twinBuilds, "expiring": w.retention > 0, "grown": w.grown, "checking": w.checks.SpanBytes > 0,
 		"demoting": 0 < w.absentAfter && w.absentAfter < time.Second, "upgrading": w.upgrading, "sharing": w.hotReads > 0,
-		"counting": w.keepsTotals, "large": w.large, "growing": w.catalogByDefault && (w.large || w.nodesForFive > 0),
+		"scanning": thresholdsOf(seed).scanning, "counting": w.keepsTotals, "large": w.large, "growing": w.catalogByDefault && (w.large || w.nodesForFive > 0),
 	}
 	for kind := range strings.FieldsSeq(kinds) {
 		var remainder, modulus uint64

@@ -94,6 +94,9 @@ type watched struct {
 	stray bool
 	// barrierAt is when a barrier last passed.
 	barrierAt time.Duration
+	// leader is that of its last term, which was still the latest at ledAt.
+	leader shard.Leader
+	ledAt  time.Duration
 	// ticksToAudit counts down to the next audit of its leader's cache.
 	ticksToAudit int
 }
@@ -116,6 +119,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node, Sizing: p.sizingLimits(), NodesForFive: p.nodesForFive})
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
+		options.MaxRecent = p.maxRecent
 		if r := p.resharding; r != nil {
 			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
 		}
@@ -123,7 +127,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_INDEX:
 		w.Machine = index.Open(id, space, state, index.Options{
 			HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked,
-			SpanSources: p.spanSources, ManyPairs: p.manyPairs,
+			SpanSources: p.spanSources, ManyPairs: p.manyPairs, CacheBytes: p.indexCache,
 		})
 	}
 	return w
@@ -317,8 +321,13 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
 	w.checkKept()
+	if last := t.leader(); last != nil && last.machine != p.machine && p.stats.Faults > 0 {
+		p.failedOverAt = p.now
+	}
 	t.leaders[number], t.term = p, max(t.term, number)
-	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number, term, openCalls{}}
+	w.ledAt = p.now
+	w.leader = w.Machine.Lead(watchedTerm{term, w})
+	return watchedLeader{w.leader, w, number, term, openCalls{}}
 }
 
 func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {

@@ -136,6 +136,10 @@ func (l *workload) startClients() {
 	if l.counting {
 		l.startCounting()
 	}
+	if l.scanning && !l.calm {
+		l.running++
+		l.scanIndexes(l.newClient("scanner"))
+	}
 	if l.chance(50) {
 		l.probe()
 	}

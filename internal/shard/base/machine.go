@@ -62,6 +62,8 @@ type Options struct {
 	PullRows int
 	// MinDirtyCommits is how many commits a dirty log may hold however small its shard is.
 	MinDirtyCommits int
+	// MaxRecent may be lowered, so that even a small shard's leader forgets request ids.
+	MaxRecent int
 	// Timers is how many of the records that expire next a leader keeps in mind at least.
 	Timers int
 }

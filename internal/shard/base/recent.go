@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -22,6 +23,8 @@ type recent struct {
 	// It has a mark for every request whose result is kept, and whose id has a later time than this.
 	after int64
 	marks []uint64 // in order
+	// most, unless 0, takes the place of maxRecent.
+	most int
 }
 
 // markOf is the time in a request's id, followed by a short hash.
@@ -30,10 +33,11 @@ func markOf(request []byte) uint64 {
 }
 
 func (r *recent) add(request []byte) {
-	if n := len(r.marks); n >= maxRecentIfBusy || n >= maxRecent && millisOf(request)-r.millisAt(maxRecent/4) > minRecentMillis {
+	most := cmp.Or(r.most, maxRecent)
+	if n := len(r.marks); n >= most*(maxRecentIfBusy/maxRecent) || n >= most && millisOf(request)-r.millisAt(most/4) > minRecentMillis {
 		shortcut.Took(shortcut.TrimmedRecent)
-		r.after = max(r.after, r.millisAt(maxRecent/4))
-		r.marks = slices.Delete(r.marks, 0, maxRecent/4)
+		r.after = max(r.after, r.millisAt(most/4))
+		r.marks = slices.Delete(r.marks, 0, most/4)
 	}
 	if millisOf(request) > r.after {
 		mark := markOf(request)

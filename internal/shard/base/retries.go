@@ -26,7 +26,7 @@ type resultFinder struct {
 }
 
 func newResultFinder(m *machine, term shard.Env) resultFinder {
-	return resultFinder{machine: m, term: term, recent: recent{after: m.lastRequestMillis()}}
+	return resultFinder{machine: m, term: term, recent: recent{after: m.lastRequestMillis(), most: m.options.MaxRecent}}
 }
 
 // mayHaveExpired reports whether the result of another try may have been forgotten.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
 )
 
 // cached is what a leader has in memory of its values: a unique index's owners, or another's top-N cache.
@@ -31,4 +33,9 @@ func (l *leader) AuditCache(values [][]byte, others int) (audited int, wrong [][
 	slices.SortFunc(values, bytes.Compare)
 	values = slices.CompactFunc(values, bytes.Equal)
 	return len(values), slices.DeleteFunc(values, c.AuditCached)
+}
+
+// Shows reports whether pages reflect a change of a source. It is for the simulation.
+func (l *leader) Shows(source api.ShardID, lsn api.LSN) bool {
+	return l.started() && l.ingest.Shows(source, lsn)
 }

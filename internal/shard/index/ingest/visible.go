@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
@@ -94,6 +95,12 @@ func (in *Ingester) Prefetch(p *schema.Plan) func(kv.Reader) { return in.cache.P
 func (in *Ingester) startCache(limit cache.Size) {
 	in.cache = topn.New(limit, in.scanVisible)
 	in.state.OnUnforeseen(in.cache.Forget)
+}
+
+// Shows reports whether scans reflect a change of a source, for an audit.
+func (in *Ingester) Shows(source api.ShardID, lsn api.LSN) bool {
+	s := in.sourceAt(source)
+	return s != nil && s.visibleThrough() >= lsn
 }
 
 // Cache returns the top-N cache, for an audit.

@@ -32,8 +32,6 @@ const (
 	Proviso
 	// VacantValue is a unique value that the filter shows to have no entry.
 	VacantValue
-	// EarlyGrant is a claim that is granted before it is logged.
-	EarlyGrant
 	// StandingMark is a write's handing on of its leave marks, and Pipelining its being worked out on one that is only proposed.
 	StandingMark
 	Pipelining
@@ -71,7 +69,7 @@ const (
 
 var names = [total]string{
 	CachedPage: "cached_page", EvictedPages: "evicted_pages", UnappliedRows: "unapplied_rows", SharedPage: "shared_page", SharedTokens: "shared_tokens",
-	Relay: "relay", LoweredTokens: "lowered_tokens", Proviso: "proviso", VacantValue: "vacant_value", EarlyGrant: "early_grant",
+	Relay: "relay", LoweredTokens: "lowered_tokens", Proviso: "proviso", VacantValue: "vacant_value",
 	StandingMark: "standing_mark", Pipelining: "pipelining", TrimmedRecent: "trimmed_recent", GatheredPush: "gathered_push",
 	Aggregator: "aggregator", Summary: "summary", Rest: "rest", ExtendedLease: "extended_lease", HeldEntry: "held_entry", SparedRound: "spared_round",
 	GroupCommit: "group_commit", Prefetch: "prefetch", Detour: "detour", SideLink: "side_link", SpacedSync: "spaced_sync", SharedFlush: "shared_flush",

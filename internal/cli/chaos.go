@@ -51,6 +51,7 @@ and once all have ended, run one more part with --duration 0 --audit.`,
 	flags.Uint32Var(&o.Workload.Replicas, "replicas", 0, "how many replicas the tables and the catalog start with (default: 5 for one seed in three, given five nodes)")
 	flags.IntVar(&o.Workload.Rate, "rate", 1000, "pieces of work a second, each of one call or a few")
 	flags.IntVar(&o.Workload.Clients, "clients", 96, "how many calls may be open at once")
+	flags.IntVar(&o.Workload.Throng, "throng", 0, "add so many clients that never pause; the nodes then keep their default thresholds, and fail only amid splits and builds")
 	flags.StringSliceVar(&o.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))
 	flags.BoolVar(&o.Changes, "changes", true, "also read a change feed, and back up and restore, under the faults")
 	flags.StringSliceVar(&o.NodeFlags, "node-flags", nil, "more flags for each node, such as --change-log-limit=8KiB")

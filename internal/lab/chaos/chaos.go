@@ -58,8 +58,11 @@ type Config struct {
 	Out io.Writer
 }
 
-// Run returns nil if every promise held.
+// Run returns nil if every promise held. With a throng in the workload, it is a run at full load (fullload.go).
 func Run(ctx context.Context, cfg Config) error {
+	if cfg.Workload.Throng > 0 {
+		return runAtFullLoad(ctx, cfg)
+	}
 	faults, err := choose(cfg.Faults, cfg.Failpoints)
 	if err != nil {
 		return err
@@ -96,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 // Script is Run with a scenario of the caller's in place of the mix and the drawn
 // faults. The scenario must itself say which of its calls have to succeed.
 func Script(ctx context.Context, cfg Config, scenario func(*Lab) error) error {
-	return play(ctx, cfg, checker.Options{Audited: true, RealBounds: true}, scenario)
+	return play(ctx, cfg, checker.Options{Audited: true, RealBounds: true, ExactWalks: !cfg.Workload.Upgrading}, scenario)
 }
 
 func play(ctx context.Context, cfg Config, demands checker.Options, scenario func(*Lab) error) error {

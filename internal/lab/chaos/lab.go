@@ -73,6 +73,9 @@ func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *La
 }
 
 func (lab *Lab) flags(i int) []string {
+	if lab.cfg.Workload.Throng > 0 { // No threshold is lowered, and no proxy slows the links.
+		return slices.Concat([]string{"--cores", "2", "--memory", "512MiB"}, lab.cfg.NodeFlags)
+	}
 	proxy, err := lab.Network.Proxy(i)
 	lab.complain(err)
 	logRetain := "0"

@@ -20,6 +20,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/history"
@@ -181,15 +182,13 @@ func History(h *history.History, options Options) *Report {
 		c.checkKeys(t)
 		c.checkConserved(t)
 	}
-	c.checkWrittenOnce()
-	c.checkCycles()
-	c.checkOwners()
+	checks := []func(*checker){(*checker).checkWrittenOnce, (*checker).checkCycles, (*checker).checkOwners}
 	for _, x := range c.indexes {
-		c.checkPages(x)
-		c.checkIndexScans(x)
-		c.checkTotals(x)
-		c.checkIndexable(x)
+		for _, check := range []func(*checker, *index){(*checker).checkPages, (*checker).checkIndexScans, (*checker).checkTotals, (*checker).checkIndexable} {
+			checks = append(checks, func(c *checker) { check(c, x) })
+		}
 	}
+	c.sideBySide(checks)
 	c.checkInvalid()
 	for _, f := range h.FailedBuilds {
 		c.checkFailure(f)
@@ -201,6 +200,27 @@ func History(h *history.History, options Options) *Report {
 	c.checkProgress()
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return c.Report
+}
+
+// sideBySide runs checks that change nothing but the report. That comes out as if they had run in turn.
+func (c *checker) sideBySide(checks []func(*checker)) {
+	const manyCalls = 20_000 // A schedule has fewer, and runs beside other schedules.
+	reports := make([]Report, len(checks))
+	var running sync.WaitGroup
+	for i, check := range checks {
+		own := *c
+		own.Report, reports[i].Start = &reports[i], c.Start
+		if len(c.ops) < manyCalls {
+			check(&own)
+		} else {
+			running.Go(func() { check(&own) })
+		}
+	}
+	running.Wait()
+	for _, r := range reports {
+		c.Violations = append(c.Violations, r.Violations...)
+		c.Values, c.Rows, c.Transactions, c.RefusedCursors = c.Values+r.Values, c.Rows+r.Rows, c.Transactions+r.Transactions, c.RefusedCursors+r.RefusedCursors
+	}
 }
 
 // sortOut hands each operation to the records and the index that it is about.

@@ -54,6 +54,10 @@ func (c *checker) checkPages(x *index) {
 	}
 	stays := findStays(x)
 	walks := newWalks(stays)
+	byValue := map[string]valueStays{}
+	for value, all := range stays {
+		byValue[value] = newValueStays(all)
+	}
 	marks := map[[2]string]mark{} // by client and cursor
 	for _, op := range x.pages {
 		p := &page{Op: op, c: c, x: x, since: completeSince(op), rows: map[*life]history.Record{}}
@@ -67,7 +71,7 @@ func (c *checker) checkPages(x *index) {
 		p.checkShape()
 		p.checkEarlyStop(stays[x.value(op.Search.Match)])
 		p.checkRows()
-		p.checkComplete(stays[x.value(op.Search.Match)])
+		p.checkComplete(byValue[x.value(op.Search.Match)])
 		p.checkTokens()
 		walks.add(p)
 		next := mark{p.last, p.since}
@@ -228,7 +232,7 @@ func (p *page) shows(row history.Record) func(history.Record) bool {
 
 // checkComplete is P5, and the rule that paging skips nothing. A record is demanded if it had some place in the page
 // all along, even one that changed.
-func (p *page) checkComplete(stays []*stay) {
+func (p *page) checkComplete(stays valueStays) {
 	low, high := p.after.position, p.last
 	if p.Cursor == "" {
 		high = ""
@@ -238,7 +242,7 @@ func (p *page) checkComplete(stays []*stay) {
 	}
 	low = max(low, p.x.prefix(p.Search.Lower))
 	moved, judged := map[*life]bool{}, map[*life]bool{}
-	for _, s := range stays[sort.Search(len(stays), func(i int) bool { return stays[i].position >= low }):] {
+	for s := range stays.lasting(sort.Search(len(stays.all), func(i int) bool { return stays.all[i].position >= low }), p.since) {
 		if (high != "" && s.position > high) || !p.x.within(p.Search.Upper, s.entry, -1) {
 			break
 		}

@@ -2,11 +2,15 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
+
+	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 )
 
 const format = 1
@@ -56,8 +60,12 @@ func (r *Recorder) Feed(f *Feed) { r.write(line{Feed: f}) }
 // Rise records when the data format rose.
 func (r *Recorder) Rise(rise Rise) { r.write(line{Rise: &rise}) }
 
-// Remake records that an index may have been made again.
-func (r *Recorder) Remake(remake Remake) { r.write(line{Remake: &remake}) }
+// Remakes records that indexes may have been made again.
+func (r *Recorder) Remakes(remakes []Remake) {
+	for _, remake := range remakes {
+		r.write(line{Remake: &remake})
+	}
+}
 
 // FailedBuild records why a build failed.
 func (r *Recorder) FailedBuild(f FailedBuild) { r.write(line{FailedBuild: &f}) }
@@ -86,14 +94,12 @@ func (r *Recorder) write(l line) {
 func Read(r io.Reader) (*History, error) {
 	h := &History{}
 	var rise *Rise
-	d := json.NewDecoder(r)
-	for n := 1; ; n++ {
-		var l line
-		switch err := d.Decode(&l); {
-		case errors.Is(err, io.EOF):
-			return nil, errors.New("the history has no end: its recorder did not finish")
-		case err != nil:
-			return nil, fmt.Errorf("line %d: %w", n, err)
+	lines, err := readLines(r)
+	if err != nil {
+		return nil, err
+	}
+	for n, l := range lines {
+		switch {
 		case l.Op != nil:
 			h.Ops = append(h.Ops, l.Op)
 		case l.Event != nil:
@@ -116,7 +122,23 @@ func Read(r io.Reader) (*History, error) {
 			}
 			return h, nil
 		default:
-			return nil, fmt.Errorf("line %d is not of format %d", n, format)
+			return nil, fmt.Errorf("line %d is not of format %d", n+1, format)
 		}
 	}
+	return nil, errors.New("the history has no end: its recorder did not finish")
+}
+
+// readLines decodes on all cores, since a run at full load has a million.
+func readLines(r io.Reader) ([]line, error) {
+	text, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	texts := slices.Collect(bytes.Lines(text))
+	lines, errs := make([]line, len(texts)), make([]error, len(texts))
+	parallel.For(len(texts), func(i int) { errs[i] = json.Unmarshal(texts[i], &lines[i]) })
+	if n := slices.IndexFunc(errs, func(err error) bool { return err != nil }); n >= 0 {
+		return nil, fmt.Errorf("line %d: %w", n+1, errs[n])
+	}
+	return lines, nil
 }

@@ -50,3 +50,11 @@ func (w *RemakeWatch) Read(tables []*api.Table, from, to time.Duration) (remakes
 	w.shapes, w.readAt = shapes, from
 	return remakes
 }
+
+// End says that anything may have happened since the last reading.
+func (w *RemakeWatch) End(now time.Duration) (remakes []Remake) {
+	for name := range w.shapes {
+		remakes = append(remakes, Remake{name[0], name[1], w.readAt, now})
+	}
+	return remakes
+}

@@ -8,17 +8,33 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
 )
 
 // Beside is what a cluster was doing while it took some shortcuts.
 type Beside struct{ Build, Split, Failover bool }
 
+// BesideTables tells that from the catalog. A merge counts as a split, and the resharding of an index as a build.
+func BesideTables(tables []*api.Table, failover bool) Beside {
+	b := Beside{Failover: failover}
+	for _, t := range tables {
+		b.Split = b.Split || len(t.Steps) > 0
+		b.Build = b.Build || slices.ContainsFunc(t.Indexes, func(x *api.Index) bool { return x.State == api.Index_BUILDING })
+	}
+	return b
+}
+
 // Tally adds up the uses of a run.
 type Tally struct{ all, build, split, failover shortcut.Counts }
 
-// Add takes two readings of one process's counts.
+// Add takes two readings of one node's counts.
 func (t *Tally) Add(before, now shortcut.Counts, b Beside) {
+	for i := range now {
+		if now[i] < before[i] {
+			before = shortcut.Counts{} // It has started again.
+		}
+	}
 	for i := range now {
 		n := now[i] - before[i]
 		t.all[i] += n

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/reach"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/sys/shortcut"
@@ -22,10 +20,12 @@ type thresholds struct {
 	flushIsNear bool
 	// scanning adds a client that scans indexes.
 	scanning bool
+	// sharing adds one whose queries come several at a time.
+	sharing bool
 }
 
 func thresholdsOf(seed uint64) thresholds {
-	t := thresholds{maxRecent: map[uint64]int{1: 4}[seed%4], flushIsNear: seed%7 == 1, scanning: seed%5 == 3 || seed%8 == 5}
+	t := thresholds{maxRecent: map[uint64]int{1: 4}[seed%4], flushIsNear: seed%7 == 1, scanning: seed%5 == 3 || seed%8 == 5, sharing: seed%6 == 1}
 	if seed%3 == 2 {
 		t.indexCache = func() int { return 1 << 10 }
 	}
@@ -42,12 +42,7 @@ const (
 func (w *world) keepTally(tally *reach.Tally, before shortcut.Counts) {
 	w.after(tallyInterval, func() {
 		now := shortcut.Uses()
-		beside := reach.Beside{Failover: w.failedOverAt > 0 && w.now-w.failedOverAt < failoverTime}
-		for _, t := range w.view.Tables() {
-			beside.Split = beside.Split || len(t.Steps) > 0
-			beside.Build = beside.Build || slices.ContainsFunc(t.Indexes, func(x *api.Index) bool { return x.State == api.Index_BUILDING })
-		}
-		tally.Add(before, now, beside)
+		tally.Add(before, now, reach.BesideTables(w.view.Tables(), w.failedOverAt > 0 && w.now-w.failedOverAt < failoverTime))
 		w.keepTally(tally, now)
 	})
 }

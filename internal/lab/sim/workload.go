@@ -140,6 +140,10 @@ func (l *workload) startClients() {
 		l.running++
 		l.scanIndexes(l.newClient("scanner"))
 	}
+	if l.sharing && !l.calm {
+		l.running++
+		l.askTogether(l.newClient("sharer"))
+	}
 	if l.chance(50) {
 		l.probe()
 	}

@@ -86,12 +86,23 @@ func (c *Caller) PagesAndBack(req *api.QueryRequest) {
 
 // Scan reads a whole table, in pages of the given size.
 func (c *Caller) Scan(table string, limit uint32) *history.Op {
-	all := func(_ context.Context, table string) ([]*api.ScanReply, error) { return c.scanPages(table, limit) }
+	all := func(_ context.Context, table string) ([]*api.ScanReply, error) {
+		return c.scanPages(&api.ScanRequest{Table: table, Limit: limit})
+	}
 	return recorded(c, all, history.Scan, table)
 }
 
-func (c *Caller) scanPages(table string, limit uint32) (pages []*api.ScanReply, _ error) {
-	for req := (&api.ScanRequest{Table: table, Limit: limit}); ; {
+// ScanIndex does the same with an index.
+func (c *Caller) ScanIndex(name *api.IndexName, limit uint32) *history.Op {
+	all := func(_ context.Context, req *api.ScanRequest) ([]*api.ScanReply, error) { return c.scanPages(req) }
+	describe := func(call history.Call, _ *api.ScanRequest, pages []*api.ScanReply, err error) *history.Op {
+		return history.IndexScan(call, name.Table, name.Index, pages, err)
+	}
+	return recorded(c, all, describe, &api.ScanRequest{Table: name.Table, Index: name.Index, Limit: limit})
+}
+
+func (c *Caller) scanPages(req *api.ScanRequest) (pages []*api.ScanReply, _ error) {
+	for {
 		ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
 		page, err := c.Store.Scan(ctx, req)
 		cancel()

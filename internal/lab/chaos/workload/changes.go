@@ -145,7 +145,7 @@ func (f *Followers) restore(ctx context.Context, table string, made cut) error {
 	var pages []*api.ScanReply
 	if err == nil {
 		err = Await(ctx, func(context.Context) (err error) {
-			pages, err = f.Caller("restore").scanPages(name, 1000)
+			pages, err = f.Caller("restore").scanPages(&api.ScanRequest{Table: name, Limit: 1000})
 			return err
 		})
 	}

@@ -214,6 +214,16 @@ func (w *Workload) drop(ctx context.Context, name *api.IndexName) error {
 	return err
 }
 
+// scanIndexes reads one of the first indexes after another. One that fits in a page is read itself, and a larger one from its table.
+// The pauses grow with the rows, which the history must hold.
+func (w *Workload) scanIndexes(ctx context.Context) {
+	k, rows := w.newVisitor(), 0
+	for !w.Upgrading && Sleep(ctx, between(k.rng, 0, 2*time.Second)+time.Duration(rows)*time.Millisecond/2) {
+		k.chooseRoute()
+		rows = len(k.ScanIndex(w.first[k.rng.IntN(len(w.first))].Name, 1000).Rows)
+	}
+}
+
 // spreadValues keeps widening the spread of some value or other. The open
 // status is left to turn hot by itself.
 func (w *Workload) spreadValues(ctx context.Context) {

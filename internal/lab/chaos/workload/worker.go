@@ -53,11 +53,13 @@ type heldUpTry struct {
 	decided bool
 }
 
-// mix gives each piece of work its share, in hundredths.
-var mix = []struct {
+type piece struct {
 	share int
 	work  func(*worker)
-}{
+}
+
+// mix gives each piece of work its share, in hundredths.
+var mix = []piece{
 	{14, (*worker).login},
 	{4, (*worker).signUp},
 	{8, (*worker).fightOverAccount},
@@ -90,12 +92,16 @@ func (k *worker) run(ctx context.Context) {
 			k.retry()
 			continue
 		}
-		n := k.rng.IntN(100)
-		for _, m := range mix {
-			if n -= m.share; n < 0 {
-				m.work(k)
-				break
-			}
+		k.doOneOf(mix)
+	}
+}
+
+func (k *worker) doOneOf(pieces []piece) {
+	n := k.rng.IntN(100)
+	for _, p := range pieces {
+		if n -= p.share; n < 0 {
+			p.work(k)
+			return
 		}
 	}
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Replicas uint32
 	// Clients together start about Rate pieces of work a second, unless they are all stuck.
 	Clients, Rate int
+	// Throng is how many further clients do the main job as fast as they can.
+	Throng int
 	// Upgrading says that the cluster's data format rises during the run.
 	Upgrading bool
 }
@@ -69,7 +71,11 @@ type Workload struct {
 	nodes    []oneNode
 	workers  []*worker
 	crowd    []*worker
+	throng   []*worker
 	random   []*randomTable
+
+	// stopWatching is nil until the remakes are being watched.
+	stopWatching func()
 
 	serial    atomic.Int64
 	abandoned atomic.Int64
@@ -91,13 +97,18 @@ func Start(ctx context.Context, cfg Config, recorder *history.Recorder, now func
 		w.Close()
 		return nil, err
 	}
+	var err error
+	if w.stopWatching, err = w.watchRemakes(ctx); err != nil {
+		w.Close()
+		return nil, err
+	}
 	for i := range cfg.Clients {
 		w.workers = append(w.workers, &worker{
 			Workload: w, Caller: w.Caller(fmt.Sprint(i)),
 			rng: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Part)<<32|uint64(i))),
 		})
 	}
-	w.crowd = w.newCrowd()
+	w.crowd, w.throng = w.newCrowd(), w.newThrong()
 	w.drawRandomTables()
 	return w, nil
 }
@@ -122,6 +133,9 @@ func (w *Workload) dial(ctx context.Context) error {
 
 // Close closes every connection.
 func (w *Workload) Close() {
+	if w.stopWatching != nil {
+		w.stopWatching()
+	}
 	for _, c := range w.clients {
 		_ = c.Close()
 	}
@@ -163,10 +177,14 @@ func (w *Workload) Run(ctx context.Context) error {
 	for _, k := range w.workers {
 		wg.Go(func() { k.run(ctx) })
 	}
+	for _, k := range w.throng {
+		wg.Go(func() { k.rush(ctx) })
+	}
 	var err, randomErr error
 	if w.Part == 0 {
 		wg.Go(func() { randomErr = w.runRandomTables(ctx) })
 		wg.Go(func() { w.hammer(ctx) })
+		wg.Go(func() { w.scanIndexes(ctx) })
 		wg.Go(func() { w.spreadValues(ctx) })
 		wg.Go(func() { err = w.buildIndexes(ctx) })
 	}
@@ -177,7 +195,7 @@ func (w *Workload) Run(ctx context.Context) error {
 // Resolve retries the writes whose outcome is still unknown.
 func (w *Workload) Resolve() {
 	var wg sync.WaitGroup
-	for _, k := range slices.Concat(w.workers, w.crowd) {
+	for _, k := range slices.Concat(w.workers, w.crowd, w.throng) {
 		wg.Go(k.resolve)
 	}
 	for _, t := range w.random {

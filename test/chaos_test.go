@@ -3,6 +3,7 @@ package test
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -72,6 +73,17 @@ func TestEveryPromiseHoldsThroughCopiesThatNobodyAdopts(t *testing.T) {
 	cfg := smallChaos(t, 4)
 	cfg.Duration, cfg.Faults = 5*time.Second, []string{"mistaken-copies"} // That is one round.
 	if err := chaos.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// It runs alone, since it takes all that its nodes can give. The clients and the checker are in the plain build too, for the race
+// detector would leave them too slow to load a cluster. No rate is demanded: a slow machine has more rounds instead.
+func TestEveryPromiseHoldsAtFullLoadWithDefaultThresholds(t *testing.T) {
+	run := exec.CommandContext(t.Context(), localtest.PlainBinary(t), "chaos", "--dir", t.TempDir(), "--seed=1", "--duration=12s", "--changes=false",
+		"--nodes=4", "--shards=5", "--clients=32", "--rate=100", "--throng=200")
+	run.Stdout, run.Stderr = t.Output(), t.Output()
+	if err := run.Run(); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -28,7 +28,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
 | Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |
 | A jump that looks like a correction, or that the catalog has missed | `TestAJumpThatIsNeverSetRightLooksLikeACorrection`, `TestAJumpThatIsOverBeforeTheCatalogReturnsIsKept` | A jump with a long power cut |
-| Paging by `after`; fast uptimes | None | They cannot be told from correct runs. |
+| Paging by `after` | `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt` | A repeated row; DynamoDB's keys |
+| Fast uptimes | None | They cannot be told from correct runs. |
 
 ## Security
 

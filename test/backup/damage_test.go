@@ -10,12 +10,12 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
 // The run that finds the damage says so, but still prunes it away, so that the next run succeeds.
 func shortFile(r rig) {
-	_, err := r.run("accept-time") // Earlier cases have cut this cluster's power, and --retain would keep that much more.
-	r.check(err)
+	r = newRig(r.T, local.Config{Nodes: 1}) // Other cases cut the shared cluster's power, and --retain would keep that much more.
 	p := r.beginPast()
 	b := r.open(p.place)
 	p.changeAndCut(b)
@@ -23,7 +23,7 @@ func shortFile(r rig) {
 	r.check(os.Truncate(filepath.Join(p.place.String(), short), 0))
 
 	nightly := []string{"backup", "--to", p.place.String(), "--retain", "1s", "--timeout", "1m"}
-	_, err = r.run(nightly...)
+	_, err := r.run(nightly...)
 	r.refused(err, short)
 	time.Sleep(1100 * time.Millisecond) // The damaged moments are then older than those that are retained.
 	_, err = r.run(nightly...)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -47,9 +48,31 @@ func (b *backups) insist(ctx context.Context, c *cluster.Cluster, args ...string
 		if err == nil || args[0] == "restore" && strings.Contains(err.Error(), "already has a table") {
 			return nil
 		}
+		if args[0] == "restore" && strings.Contains(err.Error(), acceptLostWrites) {
+			b.judgeDoubt(err)
+			args = append(args, acceptLostWrites) // The checker still demands them all.
+		}
 		if !load.Rest(ctx, 2*time.Second) {
 			return err
 		}
+	}
+}
+
+const acceptLostWrites = "--accept-lost-writes"
+
+var doubtedSpan = regexp.MustCompile(`between (\S+) and (\S+), shards of table`)
+
+// judgeDoubt takes the refusal of a moment at which a backup may lack writes. Only a power cut or a loss may cause one.
+func (b *backups) judgeDoubt(refusal error) {
+	var ends []history.Time
+	for _, text := range doubtedSpan.FindStringSubmatch(refusal.Error()) {
+		if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
+			ends = append(ends, history.Time(at.UnixMicro()))
+		}
+	}
+	const mending = 60 * history.Second
+	if len(ends) != 2 || !b.cluster.LostPowerNear(ends[0], ends[1]) && !b.log.Losses().Touch(ends[0]-mending, ends[1]) {
+		b.log.Breachf("errors", "a moment is in doubt with no power cut or loss near it: %v", refusal)
 	}
 }
 
@@ -129,7 +152,7 @@ func (b *backups) drawMoment(ctx context.Context) (moment, error) {
 	}
 	// An older moment could be pruned before its restore ends.
 	at := history.Time(through.Add(-rand.N(min(through.Sub(from), 20*time.Second) + 1)).UnixMicro())
-	args := []string{"restore", "--from", b.followed(), "--at", at.String(), "--accept-lost-writes"} // Its checker still demands them all.
+	args := []string{"restore", "--from", b.followed(), "--at", at.String()}
 	return moment{args, at - clockSlack, at + clockSlack}, nil
 }
 

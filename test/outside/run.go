@@ -118,6 +118,7 @@ func (r *run) exercise(ctx context.Context) error {
 			return err
 		}
 	}
+	r.consumers.Go(func() { r.cluster.WatchReshards(r.consumers.working, "parted") })
 	if err := r.addTable(ctx, &load.Table{Name: "parted", Partitioned: true}, true); err != nil {
 		return err
 	}

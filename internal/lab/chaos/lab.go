@@ -32,7 +32,8 @@ type Lab struct {
 	cfg     Config
 	began   time.Time
 	// status is the last that the cluster gave while it had its catalog.
-	status *api.StatusReply
+	status    *api.StatusReply
+	blackouts blackouts
 
 	mu sync.Mutex
 	// mortal holds the nodes that have been given a reason to stop by themselves.
@@ -41,7 +42,7 @@ type Lab struct {
 }
 
 func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *Lab, err error) {
-	lab := &Lab{Network: network.New(), cfg: cfg, mortal: map[string]bool{}}
+	lab := &Lab{Network: network.New(), cfg: cfg, began: time.Now(), mortal: map[string]bool{}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, lab.close())
@@ -68,7 +69,6 @@ func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *La
 	if lab.Workload, err = workload.Start(ctx, cfg.Workload, recorder, history.Clock()); err != nil {
 		return nil, err
 	}
-	lab.began = time.Now()
 	return lab, workload.Await(ctx, lab.whole)
 }
 
@@ -194,27 +194,10 @@ func (lab *Lab) Heal() {
 	lab.Revive(lab.All()...)
 }
 
-// Audit first accepts the time, as an operator does, if the catalog's machines can have been off together and deleting is late.
+// Audit first accepts the time, as an operator does after a blackout.
 func (lab *Lab) Audit(ctx context.Context) error {
-	const late = 2 * time.Second
-	accepted := false
-	err := workload.Await(ctx, func(ctx context.Context) error {
-		if lab.Cluster.PowerOffs() < 2 {
-			return nil
-		}
-		if err := lab.whole(ctx); err != nil || lab.status.GetAgreedTimeMs() == 0 || time.Since(time.UnixMilli(lab.status.AgreedTimeMs)) < late {
-			return err
-		}
-		_, err := lab.Admin().Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_AcceptTimeMs{AcceptTimeMs: time.Now().UnixMilli()}})
-		accepted = true
-		return err
-	})
-	if err != nil {
+	if err := lab.acceptTime(ctx); err != nil {
 		return fmt.Errorf("the cluster did not settle: %w", err)
-	}
-	if accepted {
-		lab.Say("accepted the time")
-		time.Sleep(late)
 	}
 	return lab.Workload.Audit(ctx)
 }
@@ -275,7 +258,11 @@ func (lab *Lab) whole(ctx context.Context) error {
 	if status.CatalogUp {
 		lab.status = status
 	}
-	return workload.Whole(status)
+	if err := workload.Whole(status); err != nil {
+		return err
+	}
+	lab.blackouts.noteWhole(lab.Cluster.Outages(), lab.Network.Applied(), lab.cfg.Nodes, lab.began, time.Now())
+	return nil
 }
 
 // Leader returns the node that leads a shard, if the cluster is whole and that

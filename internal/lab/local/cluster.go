@@ -20,8 +20,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
@@ -84,7 +86,7 @@ type Cluster struct {
 	ports     ports
 	processes []*process // the latest of each node
 	stopped   bool
-	powerOffs int
+	outages   []Outage
 }
 
 // Start starts a cluster, or resumes the one in cfg.Dir, and returns once every
@@ -213,30 +215,50 @@ func (c *Cluster) Addresses() []string {
 // Running reports whether a node's process is there, frozen or not.
 func (c *Cluster) Running(i int) bool { return c.process(i).running() }
 
+// Outage is the beginning of a time for which a node does not run.
+type Outage struct {
+	Node     int
+	PowerOff bool
+	At       time.Time
+}
+
+// Outages lists all that have begun, in order.
+func (c *Cluster) Outages() []Outage {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.outages)
+}
+
+func (c *Cluster) noteOutage(i int, powerOff bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outages = append(c.outages, Outage{i, powerOff, time.Now()})
+}
+
 // Kill ends a node as a crash would, and waits until it is gone.
-func (c *Cluster) Kill(i int) { c.process(i).end(syscall.SIGKILL) }
+func (c *Cluster) Kill(i int) {
+	c.noteOutage(i, false)
+	c.process(i).end(syscall.SIGKILL)
+}
 
 // PowerOff is Kill, after which the machine's memory has nothing to say of the node's disk.
 func (c *Cluster) PowerOff(i int) {
 	c.Kill(i)
 	marker.Remove("", c.process(i).Dir)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.powerOffs++
-}
-
-// PowerOffs counts the calls of PowerOff.
-func (c *Cluster) PowerOffs() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.powerOffs
+	c.noteOutage(i, true)
 }
 
 // Terminate asks a node to stop, and waits until it is gone.
-func (c *Cluster) Terminate(i int) { c.process(i).end(syscall.SIGTERM) }
+func (c *Cluster) Terminate(i int) {
+	c.noteOutage(i, false)
+	c.process(i).end(syscall.SIGTERM)
+}
 
 // Freeze suspends a node.
-func (c *Cluster) Freeze(i int) { c.process(i).signal(syscall.SIGSTOP) }
+func (c *Cluster) Freeze(i int) {
+	c.noteOutage(i, false)
+	c.process(i).signal(syscall.SIGSTOP)
+}
 
 // Thaw lets a frozen node go on.
 func (c *Cluster) Thaw(i int) { c.process(i).signal(syscall.SIGCONT) }

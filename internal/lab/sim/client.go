@@ -45,7 +45,7 @@ type client struct {
 	lastTry *history.Op
 	// lastShard is where that try went. A call that began at a parent may end at its child.
 	lastShard api.ShardID
-	// firstRetry holds when each write was first sent as a retry, whatever became of that try.
+	// firstRetry holds when each write was first sent as a retry or with a stamp, whatever became of that try.
 	firstRetry map[writeID]time.Duration
 
 	router *router.Router

@@ -12,7 +12,7 @@ import (
 
 var alone = flag.Bool("alone", false, "say that no other test runs in this process")
 
-// It plays the seeds of TestSchedules until each shortcut has been met beside everything, which takes a few dozen.
+// It plays those seeds of TestSchedules that reshard, until each shortcut has been met beside everything, which takes a few dozen.
 func TestSchedulesTakeEveryShortcutBesideBuildsSplitsAndFailovers(t *testing.T) {
 	if !*alone { // A process has one set of counts.
 		t.Parallel()
@@ -22,15 +22,18 @@ func TestSchedulesTakeEveryShortcutBesideBuildsSplitsAndFailovers(t *testing.T) 
 		}
 		return
 	}
-	const mostSeeds = 300
+	const most = 300
 	var tally reach.Tally
-	seed := uint64(0)
-	for ; seed < mostSeeds && len(tally.Missing(reach.OfSchedules())) > 0; seed++ {
-		w := newWorld(*first+seed, Trace{})
-		w.keepTally(&tally, shortcut.Uses())
-		w.run(*first + seed) // TestSchedules judges it.
+	played := 0
+	for seed := *first; played < most && len(tally.Missing(reach.OfSchedules())) > 0; seed++ {
+		if isOf(seed, "resharding") {
+			w := newWorld(seed, Trace{})
+			w.keepTally(&tally, shortcut.Uses())
+			w.run(seed) // TestSchedules judges it.
+			played++
+		}
 	}
-	t.Logf("in %d schedules:\n%v", seed, &tally)
+	t.Logf("in %d schedules:\n%v", played, &tally)
 	if missing := tally.Missing(reach.OfSchedules()); len(missing) > 0 {
 		t.Errorf("never used: %q", missing)
 	}

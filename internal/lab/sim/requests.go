@@ -105,13 +105,13 @@ func (w *world) noteStamp(try *api.WriteRequest) {
 
 func (c *client) noteSent(try *api.WriteRequest) {
 	c.noteStamp(try)
-	if _, known := c.firstRetry[idOf(try)]; try.Retry && !known {
+	if _, known := c.firstRetry[idOf(try)]; (try.Retry || try.Stamped) && !known {
 		c.firstRetry[idOf(try)] = c.now
 	}
 }
 
-// loggedSince returns the earliest time at which a logged refusal can have been decided. Only a retry has its refusal
-// logged, but that may happen though it is itself redirected or runs out of time. Every later try then gets that refusal,
+// loggedSince returns the earliest time at which a logged refusal can have been decided. Only a retry or a stamped try has
+// its refusal logged, but that may happen though it is itself redirected or runs out of time. Every later try then gets that refusal,
 // also one that is not marked as a retry because nothing is in doubt.
 func (c *client) loggedSince(try *api.WriteRequest, sent time.Duration) time.Duration {
 	if first, known := c.firstRetry[idOf(try)]; known {

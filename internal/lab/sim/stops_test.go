@@ -174,7 +174,8 @@ func TestOnlyOneDiskRedeemsAnEscrow(t *testing.T) {
 			m.crash(true)
 			switchOff(partner)
 			if mend(); c.witnessesGoBack {
-				w.runOn(witnesses)
+				w.putBack(witnesses)
+				w.bootAll(witnesses)
 				w.sleep(time.Second)
 			}
 

@@ -476,13 +476,9 @@ func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
 		first := w.truths[id].leader().machine
 		term, others := first.lastTerm(id), w.othersThan(first)
 		second, third := others[0], others[1]
-		if second.process.host.WasAbsent() && third.process.host.WasAbsent() {
-			continue // The two would rightly wait for the first, and begin no term between.
-		}
-		if second.lastTerm(id) < term || third.lastTerm(id) < term {
-			continue // So would one that is killed before it has recovered from the reboot.
-		}
-		staged++
+		// Two that have been long absent rightly wait for the first, and begin no term between. So may one that is killed before it has recovered from the reboot.
+		bothAbsent := second.process.host.WasAbsent() && third.process.host.WasAbsent()
+		recovering := second.lastTerm(id) < term || third.lastTerm(id) < term
 		second.crash(false)
 		third.crash(false)
 		w.sleep(50 * time.Millisecond)
@@ -490,6 +486,19 @@ func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
 		second.boot()
 		third.boot()
 		leads := func(m *machine) bool { return m.process != nil && m.lastTerm(id) > term }
+		wentOn := w.wait(5*time.Second, func() bool { return leads(second) || leads(third) })
+		if wentOn && bothAbsent {
+			w.fail("two that were long absent have gone on without the first")
+		}
+		if !wentOn && (bothAbsent || recovering) {
+			if !bothAbsent && !w.waitsFor(id, first) {
+				w.fail("the two neither go on, nor say that they wait for the first")
+			}
+			first.boot()
+			w.settle("once the first is back")
+			continue
+		}
+		staged++
 		if w.await("another leader", func() bool { return leads(second) || leads(third) }); !leads(second) {
 			second, third = third, second
 		}

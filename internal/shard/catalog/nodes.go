@@ -233,7 +233,7 @@ func (l *leader) tendNodes(e *edit) {
 // noteAbsence returns for how long a node has been silent, in this term and those before. On noisy machines the catalog may change
 // leaders every minute, and a dead node's replicas must still be rebuilt. So the silence is logged whenever this term's has doubled.
 func (l *leader) noteAbsence(e *edit, n *api.Node) time.Duration {
-	const firstNoteDivisor = 20 // A restart takes less, and is not worth a change of the catalog.
+	const firstNoteDivisor = 30
 	c, silence := l.roll.contact(n.Id), l.roll.silence(n.Id)
 	if l.roll.heard.up(n.Id) || !l.roll.called() {
 		if l.roll.heard.up(n.Id) && n.SilentMs > 0 {

@@ -137,6 +137,19 @@ func TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue(t *testing.T) {
 	xfail.Known(t, "a unique rebuild waits for an unindexable record that has a value", s.signUp("bob", "b@x").failsWithin(timeout))
 }
 
+// Only a cursor says when the page before was read.
+func TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	orders.query(&api.QueryRequest{Limit: 1, Tokens: []string{s.open("ann", 2).token(), s.open("bob", 3).token()}}).shows("ann")
+	rest := orders.query(&api.QueryRequest{After: doc(`"id":"ann","merchant":1,"at":2`), Tokens: []string{s.open("bob", 1).token()}})
+	var missed error
+	if rest.code() != api.Error_NOT_CURRENT && !slices.Contains(rest.ids(), "bob") {
+		missed = errors.New("neither page has the row")
+	}
+	xfail.Known(t, "a walk without a cursor misses a row that moves between its pages", missed)
+}
+
 // To go by the child that has kept more would accept this token.
 func TestARestoreAcrossASplitRefusesTheTokenOfALostWrite(t *testing.T) {
 	s := begin(t)

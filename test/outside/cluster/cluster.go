@@ -36,8 +36,9 @@ type Config struct {
 // Cluster is a set of nodes. One goroutine starts and stops them, while any may run commands.
 type Cluster struct {
 	Config
-	Nodes []*Node
-	peers string
+	Nodes     []*Node
+	peers     string
+	powerCuts powerCuts
 }
 
 // Node is a machine with a disk, a memory that a reboot empties, and perhaps a process.
@@ -121,18 +122,10 @@ func (c *Cluster) Command(ctx context.Context, args ...string) ([]byte, error) {
 func (c *Cluster) Heal() error {
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(500 * time.Millisecond) {
 		if _, err := c.Command(context.Background(), "status", "--check"); err == nil || time.Now().After(deadline) {
+			c.noteHealthy()
 			return err
 		}
 	}
-}
-
-// AcceptTime does so if status asks for it, as it does after all machines have been off.
-func (c *Cluster) AcceptTime(ctx context.Context) error {
-	s, err := c.status()
-	if strings.Contains(strings.Join(s.Notes, " "), "accept-time") {
-		_, err = c.Command(ctx, "accept-time")
-	}
-	return err
 }
 
 // CheckMarkers fails if a node would take every crash for a reboot, which would leave plain restarts untested.
@@ -207,6 +200,7 @@ func kill(nodes []*Node) { stop(nodes, syscall.SIGKILL) }
 func powerOff(nodes []*Node) {
 	kill(nodes)
 	each(nodes, func(n *Node) { must(os.RemoveAll(n.memory)) })
+	nodes[0].cluster.notePowerOff(nodes)
 }
 
 func each(nodes []*Node, do func(*Node)) {

@@ -109,6 +109,7 @@ type status struct {
 	Tables          []listedTable
 	Shards          []shard
 	Notes, Problems []string
+	CatalogUp       bool `json:"catalog_up"`
 }
 
 type listedTable struct {

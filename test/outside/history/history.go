@@ -152,7 +152,12 @@ type Read struct {
 	Tokens   []Key `json:",omitempty"` // The read carried tokens of these keys' last writes.
 	// TokenStamp names the write that gave a counter's token, since others may have written the counter after it.
 	TokenStamp int64 `json:",omitempty"`
+	// Refused says that a cursor expired, and that the read went on inexactly.
+	Refused *Refusal `json:",omitempty"`
 }
+
+// Refusal lasts from the sending of a page until the next one was refused.
+type Refusal struct{ Since, At Time }
 
 // Change is an item of a change feed.
 type Change struct {
@@ -195,6 +200,7 @@ type Call struct {
 	LostToken  string  `json:",omitempty"` // OK or an error: what a query got for the token of a lost write.
 	Served     string  `json:",omitempty"` // OK or an error: how the cluster served beside a dead node.
 	Loss       bool    `json:",omitempty"` // An operator has given up all that happened between Sent and Done.
+	Resharded  bool    `json:",omitempty"` // The table may have been split or merged between Sent and Done.
 	Event      string  `json:",omitempty"`
 }
 

@@ -87,7 +87,7 @@ func (t *Table) pages(ctx context.Context, path string, body object, r *history.
 	if r.Count != nil {
 		body["count"] = true
 	}
-	for goesBack := false; ; {
+	for goesBack, lastSent := false, history.Time(0); ; {
 		var page struct {
 			Rows     []struct{ Record history.Record }
 			Count    int
@@ -95,16 +95,17 @@ func (t *Table) pages(ctx context.Context, path string, body object, r *history.
 			Previous string   `json:"previous_cursor"`
 			Lag      *float64 `json:"lag_ms"`
 		}
+		sent := history.Now()
 		err := t.ask(ctx, http.MethodPost, path, body, &page)
-		// Only the local index sorts by a field that changes. Its walk goes on as the error advises, under the same rules as before.
+		// Only the local index sorts by a field that changes. Its walk goes on as the error advises, and the refusal is judged too.
 		if r.Kind == history.Local && hasCode(err, "cursor_expired") && body["inexact"] == nil {
-			body["inexact"] = true
+			body["inexact"], r.Refused = true, &history.Refusal{Since: lastSent, At: history.Now()}
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		r.Pages++
+		r.Pages, lastSent = r.Pages+1, sent
 		var rows []history.Record
 		for _, row := range page.Rows {
 			rows = append(rows, row.Record)

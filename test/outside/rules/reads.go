@@ -30,8 +30,9 @@ func (t table) narrowByReads(calls []history.Call) {
 func (t table) checkRead(c history.Call) {
 	r, window := c.Read, span{c.Sent, c.Done}
 	// A row of the local index may move past the cursor between two pages, and so come twice or not at all.
-	// A count has no such excuse.
-	mayMove := r.Kind == history.Local && r.Pages > 1 && r.Count == nil
+	// A count has no such excuse, nor has a walk by cursors that none refused.
+	isPaged := r.Kind == history.Local && r.Pages > 1 && r.Count == nil
+	mayMove := isPaged && (r.Refused != nil || r.Via != "")
 	listed := map[history.Key]bool{}
 	for _, row := range r.Rows {
 		states := t.lives[row.Key].during(window)
@@ -41,7 +42,8 @@ func (t table) checkRead(c history.Call) {
 			t.checkIncluded(c, row)
 		}
 		t.demand(was && r.Scope.Has(row), r.Kind, c, "%+v has %+v, which was %+v", r.Scope, row, states)
-		t.demand(!listed[row.Key] || mayMove && len(states) > 1, "order", c, "a %s has %v twice", r.Kind, row.Key)
+		_, stayed := states.matches(r.Scope)
+		t.demand(!listed[row.Key] || mayMove && len(states) > 1 || isPaged && !stayed, "order", c, "a %s has %v twice", r.Kind, row.Key)
 		if r.Kind == history.Audit {
 			t.demand(row.Until == 0, "expiry", c, "%+v has never expired", row)
 		}

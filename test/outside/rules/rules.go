@@ -42,6 +42,7 @@ func Judge(calls []history.Call) Verdict {
 		t.checkUnique(calls)
 		t.checkFeeds(calls)
 		t.checkSwaps(calls)
+		t.checkRefusedCursors(calls)
 		t.link(calls)
 		// Feeds and lag promise only what was acknowledged, so they are judged before reads narrow the spans.
 		for _, c := range calls {

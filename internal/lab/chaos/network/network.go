@@ -39,6 +39,7 @@ type Network struct {
 	nodes   map[string]int // by address
 	rules   map[*Rule]bool // true if it is for clients
 	changed chan struct{}  // closed when a rule is lifted
+	applied int            // counts the rules, lifted or not
 	tunnels map[*tunnel]bool
 }
 
@@ -96,6 +97,13 @@ func (n *Network) SetAddresses(addresses []string) {
 // Apply adds a rule for the links between nodes, until lift is called.
 func (n *Network) Apply(rule Rule) (lift func()) { return n.add(rule, false) }
 
+// Applied counts the rules that have ever been added.
+func (n *Network) Applied() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.applied
+}
+
 // ApplyToClients is Apply for the links between Clients and nodes.
 func (n *Network) ApplyToClients(rule Rule) (lift func()) { return n.add(rule, true) }
 
@@ -103,6 +111,7 @@ func (n *Network) add(rule Rule, toClients bool) (lift func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.rules[&rule] = toClients
+	n.applied++
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -43,6 +43,23 @@ func (k *worker) rush(ctx context.Context) {
 	}
 }
 
+// workOff keeps a queue: one merchant's orders are closed in the order of their placing. So its pages, which begin before the
+// first of them and not at the cached end, must pass a growing run of deleted keys.
+func (k *worker) workOff(ctx context.Context) {
+	k.Store, k.Timeout = k.Admin(), 5*time.Second
+	const length = 64
+	match, start := record{"merchant_id": int64(merchants + k.Part)}, &api.Bound{Fields: record{"created_at": int64(-1)}.Encode()}
+	var queue []record
+	for n := int64(0); Sleep(ctx, time.Millisecond); n++ {
+		queue = append(queue, with(newOrder(k.rng, k.id(), n), match))
+		if k.write(k.put(k.Orders, queue[len(queue)-1])); len(queue) > length {
+			k.write(k.delete(k.Orders, queue[0]["id"]))
+			queue = queue[1:]
+		}
+		k.Query(&api.QueryRequest{Table: k.Orders, Index: OpenByMerchant, Match: match.Encode(), Lower: start, Limit: 3})
+	}
+}
+
 // placeOrder gives half of all orders to the first merchant.
 func (k *worker) placeOrder() {
 	order := newOrder(k.rng, k.id(), k.createdAt())

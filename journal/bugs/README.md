@@ -41,6 +41,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [A crowd of counts collapsed the cluster, and it stayed down](bug-late-counts-scan-the-table.md)
 - [A filtered exact scan of long lists held its lane](bug-long-lists-hold-a-lane.md)
 - [Pages that waited for a locked record crowded out their table's others](bug-locked-record-closes-the-gate.md)
 - [Abandoned totals of a spread value failed other totals](bug-abandoned-totals-pile-up.md)
@@ -167,6 +168,9 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [An older manifest that was put back passed for the latest](bug-older-manifest-passes.md)
+- [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
+- [A retry counted twice after a promotion, beside one fast clock](bug-retry-from-a-fast-clock-after-a-promotion.md)
 - [Six holes in the fixes of the switch-over](holes-in-the-fixes-of-the-switch-over.md)
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
 - [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
@@ -309,6 +313,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## DynamoDB's protocol
 
+- [A Query's open range ran on into other kinds of value](bug-open-range-crosses-kinds.md)
+- [A token's holder failed every transaction of a table with short keys](bug-token-holder-breaks-short-keys.md)
 - [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
 - [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)
 - [NextToken depends on the order of a map](next-token-depends-on-the-order-of-a-map.md)
@@ -510,7 +516,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A count scanned the table for a `no-scans` key](bug-count-scans-for-a-no-scans-key.md)
 - [Two CSV files gave a column of an offline table two kinds](bug-two-kinds-in-an-offline-table.md)
 - [An index took the cursor of another](bug-cursor-of-another-index.md)
-- [A shard with a damaged replica waited for an operator (open)](bug-damaged-replica-waits.md)
+- [A shard with a damaged replica waited for an operator](bug-damaged-replica-waits.md)
 - [A bad sector in a small file kept its node down for good](bug-bad-sector-in-a-small-file.md)
 - [A node whose directory was deleted went on serving](bug-deleted-directory-goes-on-serving.md)
 - [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
@@ -567,6 +573,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A drain never ended beside the catalog's default of five](bug-drain-waits-for-five-catalog-replicas.md)
 - [A drain could end too soon, or be refused for a dropped table](bug-drain-ends-early-or-not-at-all.md)
 - [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
+- [A crash in a leader's code went from node to node without end](bug-crashes-outside-apply.md)
+- [Beside a dead node, shards served a moment before a partner could reboot](bug-shards-serve-before-a-partner-may-reboot.md)
+- [The recovery poll of a large cluster buried the catalog's members](bug-poll-buries-the-catalog.md)
+- [Revoking a node's certificate beside a dead node stopped the cluster](bug-revocation-stops-the-cluster.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
 - [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
 - [Bug 53: a slow rebuild started again for ever, and its test held only by its seed](bug-53-slow-rebuilds.md)

@@ -15,7 +15,7 @@ import (
 
 // The run that finds the damage says so, but still prunes it away, so that the next run succeeds.
 func shortFile(r rig) {
-	r = newRig(r.T, local.Config{Nodes: 1}) // Other cases cut the shared cluster's power, and --retain would keep that much more.
+	r = newRig(r.TB, local.Config{Nodes: 1}) // Other cases cut the shared cluster's power, and --retain would keep that much more.
 	p := r.beginPast()
 	b := r.open(p.place)
 	p.changeAndCut(b)

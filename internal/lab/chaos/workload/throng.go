@@ -14,7 +14,8 @@ import (
 
 // throngMix gives each piece of work its share, in hundredths.
 var throngMix = []piece{
-	{30, (*worker).placeOrder},
+	{27, (*worker).placeOrder},
+	{3, (*worker).passThrough},
 	{12, (*worker).closeNewOrder},
 	{3, (*worker).moveOrder},
 	{5, (*worker).signUpAlone},
@@ -43,21 +44,18 @@ func (k *worker) rush(ctx context.Context) {
 	}
 }
 
-// workOff keeps a queue: one merchant's orders are closed in the order of their placing. So its pages, which begin before the
-// first of them and not at the cached end, must pass a growing run of deleted keys.
-func (k *worker) workOff(ctx context.Context) {
-	k.Store, k.Timeout = k.Admin(), 5*time.Second
-	const length = 64
-	match, start := record{"merchant_id": int64(merchants + k.Part)}, &api.Bound{Fields: record{"created_at": int64(-1)}.Encode()}
-	var queue []record
-	for n := int64(0); Sleep(ctx, time.Millisecond); n++ {
-		queue = append(queue, with(newOrder(k.rng, k.id(), n), match))
-		if k.write(k.put(k.Orders, queue[len(queue)-1])); len(queue) > length {
-			k.write(k.delete(k.Orders, queue[0]["id"]))
-			queue = queue[1:]
-		}
-		k.Query(&api.QueryRequest{Table: k.Orders, Index: OpenByMerchant, Match: match.Encode(), Lower: start, Limit: 3})
+// passThrough keeps a queue of one merchant's orders, each of which is soon deleted. Its pages begin before the first of
+// them and not at the cached end, so they must pass a growing run of deleted keys. Some orders are dated back into that run.
+func (k *worker) passThrough() {
+	order := with(newOrder(k.rng, k.id(), k.serial.Load()), record{"merchant_id": int64(merchants)})
+	if k.chance(10) {
+		order["created_at"] = k.rng.Int64N(k.serial.Load())
 	}
+	if op := k.write(k.put(k.Orders, order)); op.Failure == "" {
+		start := &api.Bound{Fields: record{"created_at": int64(-1)}.Encode()}
+		k.Query(&api.QueryRequest{Table: k.Orders, Index: OpenByMerchant, Match: order.Pick("merchant_id").Encode(), Lower: start, Limit: 3, Tokens: []string{op.Token}})
+	}
+	k.write(k.delete(k.Orders, order["id"]))
 }
 
 // placeOrder gives half of all orders to the first merchant.

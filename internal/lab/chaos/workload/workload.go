@@ -177,12 +177,8 @@ func (w *Workload) Run(ctx context.Context) error {
 	for _, k := range w.workers {
 		wg.Go(func() { k.run(ctx) })
 	}
-	for i, k := range w.throng {
-		if i == 0 {
-			wg.Go(func() { k.workOff(ctx) })
-		} else {
-			wg.Go(func() { k.rush(ctx) })
-		}
+	for _, k := range w.throng {
+		wg.Go(func() { k.rush(ctx) })
 	}
 	var err, randomErr error
 	if w.Part == 0 {

@@ -48,7 +48,7 @@ func (b *backups) insist(ctx context.Context, c *cluster.Cluster, args ...string
 		if err == nil || args[0] == "restore" && strings.Contains(err.Error(), "already has a table") {
 			return nil
 		}
-		if args[0] == "restore" && strings.Contains(err.Error(), acceptLostWrites) {
+		if args[0] == "restore" && !slices.Contains(args, acceptLostWrites) && strings.Contains(err.Error(), acceptLostWrites) {
 			b.judgeDoubt(err)
 			args = append(args, acceptLostWrites) // The checker still demands them all.
 		}

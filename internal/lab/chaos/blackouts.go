@@ -45,7 +45,7 @@ func (b *blackouts) noteWhole(outages []local.Outage, cuts, machines int, began,
 	}
 	reboots := len(slices.DeleteFunc(slices.Collect(maps.Values(rebooted)), func(off bool) bool { return !off }))
 	if reboots >= 2 && (len(rebooted) >= machines || cuts > b.cuts) { // The catalog needs two machines.
-		b.excused = min(b.excused+now.Sub(b.wholeAt)+unloggedTime, now.Sub(began))
+		b.excused = max(b.excused, min(b.excused+now.Sub(b.wholeAt)+unloggedTime, now.Sub(began)))
 	}
 	b.wholeAt, b.outages, b.cuts = now, len(outages), cuts
 }

@@ -47,6 +47,9 @@ func (n *nemesis) upsetClocks() (string, func()) {
 func (n *nemesis) upsetClock(i int) (string, func()) {
 	if i%2 == 0 {
 		jump := time.Duration(n.aim.IntN(20_000)-15_000) * time.Millisecond
+		if n.Size()%2 == 1 && n.Size() <= 5 { // One round can then move most clocks back, and their return is a jump ahead.
+			n.blackouts.excused += max(-jump, 0)
+		}
 		return fmt.Sprintf("moved the wall clock of %s by %v", name(i), jump), n.setClocks(failpoint.ClockFault{Jump: jump}, i)
 	}
 	restore := n.setClocks(failpoint.ClockFault{Suspends: true}, i)

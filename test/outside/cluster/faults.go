@@ -73,6 +73,7 @@ func (c *Cluster) Shake(seed uint64, length time.Duration) error {
 		if err := c.healAround(f); err != nil {
 			return err
 		}
+		c.noteEndOfFault()
 		time.Sleep(time.Duration(2000+random.IntN(6000)) * time.Millisecond)
 	}
 	return c.Heal()

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -18,8 +19,8 @@ const (
 	// lostBeforeACut is how much time a cluster may lose that passed before a blackout: a minute that it had not logged, and the
 	// age of a copy of a disk.
 	lostBeforeACut = 90 * time.Second
-	// longestCut is how long after a machine has lost its power its shards may still restart because of that.
-	longestCut = 60 * history.Second
+	// restartTime is how long after the end of a fault its shards may still restart, and a backup take to notice.
+	restartTime = 30 * history.Second
 )
 
 type powerCuts struct {
@@ -33,7 +34,8 @@ type powerCuts struct {
 
 type powerCut struct {
 	node *Node
-	at   history.Time
+	// until is 0 while its fault lasts.
+	at, until history.Time
 }
 
 func (c *Cluster) notePowerOff(nodes []*Node) {
@@ -41,7 +43,7 @@ func (c *Cluster) notePowerOff(nodes []*Node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, n := range nodes {
-		p.all = append(p.all, powerCut{n, history.Now()})
+		p.all = append(p.all, powerCut{node: n, at: history.Now()})
 	}
 	if !slices.ContainsFunc(c.Nodes, (*Node).runs) {
 		if p.excused += lostBeforeACut; p.darkSince.IsZero() {
@@ -56,6 +58,15 @@ func (n *Node) runs() bool {
 		return false
 	default:
 		return n.process != nil
+	}
+}
+
+func (c *Cluster) noteEndOfFault() {
+	p := &c.powerCuts
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range p.all {
+		p.all[i].until = cmp.Or(p.all[i].until, history.Now())
 	}
 }
 
@@ -74,7 +85,7 @@ func (c *Cluster) LostPowerNear(from, to history.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, cut := range p.all {
-		if from-longestCut <= cut.at && cut.at <= to {
+		if cut.at <= to && (cut.until == 0 || from <= cut.until+restartTime) {
 			nodes[cut.node] = true
 		}
 	}

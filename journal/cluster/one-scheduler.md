@@ -76,7 +76,7 @@ The copy started again six times, and writes were refused for about 20 s in all.
 
 - **No lane refused a call any more.** The failures were writes refused for `index_behind`, while the slow node still led index shards and just after the cut. So in its first two seconds behind, an index shard's backlog of under a second only slows writes.
 - **The build waited for its destinations,** for 1 to 1.6 s after each chunk. Every source waits for the slowest of 32, and some lane was always just over its limit, since calm requests took 2.4 ms of the 3 allowed.
-  At full pace they took 3.0 to 3.7 ms. So the limits are now 6 ms for requests and 1.2 ms for the lane's queue. We kept the factor of 1.5 over the calm figures, which the trial had doubled too.
+  At full pace they took 3.0 to 3.7 ms. So the limits are now 6 ms for requests and 1.2 ms for the lane's queue. We kept the factor of 1.5 over the calm figures, which the trial had doubled too. [The old limits have since been put back](../testing/strict-again.md).
 - **Lookups are slower than in the baseline while the slow node still leads,** where they had 9 to 13 ms.
 
 With the grace and the new limits (03645897), the same command. The host withheld 5 to 8% of the CPU in the first three runs, so only the last counts. It withheld 0.8% there.

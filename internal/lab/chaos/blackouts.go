@@ -28,7 +28,7 @@ const (
 // blackouts goes from one time at which the cluster was whole to the next.
 type blackouts struct {
 	wholeAt time.Time
-	// So many of the cluster's outages and of the network's cuts had begun by then.
+	// So many of the cluster's outages were surely over by then, and the network had changed so often.
 	outages, cuts int
 	// excused is how late deleting may be.
 	excused time.Duration
@@ -36,9 +36,6 @@ type blackouts struct {
 
 // noteWhole takes all the outages and cuts so far.
 func (b *blackouts) noteWhole(outages []local.Outage, cuts, machines int, began, now time.Time) {
-	if len(outages) > 0 && now.Sub(outages[len(outages)-1].At) < staleStatus {
-		return
-	}
 	rebooted := map[int]bool{}
 	for _, o := range outages[b.outages:] {
 		rebooted[o.Node] = rebooted[o.Node] || o.PowerOff
@@ -47,7 +44,10 @@ func (b *blackouts) noteWhole(outages []local.Outage, cuts, machines int, began,
 	if reboots >= 2 && (len(rebooted) >= machines || cuts > b.cuts) { // The catalog needs two machines.
 		b.excused = max(b.excused, min(b.excused+now.Sub(b.wholeAt)+unloggedTime, now.Sub(began)))
 	}
-	b.wholeAt, b.outages, b.cuts = now, len(outages), cuts
+	for b.outages < len(outages) && now.Sub(outages[b.outages].At) >= staleStatus {
+		b.outages++
+	}
+	b.wholeAt, b.cuts = now, cuts
 }
 
 // acceptTime does so if deleting is late and a blackout explains that. Without one, the audit shows what is late.

@@ -261,7 +261,7 @@ func (lab *Lab) whole(ctx context.Context) error {
 	if err := workload.Whole(status); err != nil {
 		return err
 	}
-	lab.blackouts.noteWhole(lab.Cluster.Outages(), lab.Network.Applied(), lab.cfg.Nodes, lab.began, time.Now())
+	lab.blackouts.noteWhole(lab.Cluster.Outages(), lab.Network.Changes(), lab.cfg.Nodes, lab.began, time.Now())
 	return nil
 }
 

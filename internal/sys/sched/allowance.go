@@ -9,15 +9,15 @@ import "time"
 //
 // It has two signs of that. One is how long requests take on average, which by Little's law is their number over their
 // rate. That is mostly the time of writes, and so shows a busy follower or disk. The other is how long work waits for
-// the lane, which is what lookups feel, and which leads to refusals at under twice the limit that is set here.
+// the lane, which is what lookups feel, and which leads to refusals at several times the limit that is set here.
 // journal/indexes/backfill.md has the measurements.
 
 const (
 	// Requests may take this long on average, or so many times as long as they do without a build if that is more.
-	easyWait, easySlowdown = 6 * time.Millisecond, 1.5
+	easyWait, easySlowdown = 3 * time.Millisecond, 1.5
 	// Work may wait this long for the lane on average, or easySlowdown times as long as it does without a build. On a
 	// machine whose host takes CPUs away it waits several times this anyway, and a build would never get any time.
-	easyDelay = 1200 * time.Microsecond
+	easyDelay = 600 * time.Microsecond
 	// No delay beyond this passes for usual, so that a build gives way before writes are refused.
 	mostCalmDelay = 3 * time.Millisecond
 	// At each tick the allowance changes by this part of how far the worse sign is from its limit.

@@ -35,7 +35,7 @@ func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
 		want              float64
 	}{
 		"it costs them nothing":     {2 * ms, 0, 0, 1},
-		"they are quick anyway":     {2 * ms, 8 * ms, 0, 0.5},
+		"they are quick anyway":     {ms, 4 * ms, 0, 0.5},
 		"the replicas are far away": {20 * ms, 40 * ms, 0, 0.25},
 		"any of it hurts":           {2 * ms, time.Second, 0, LeastShare},
 		"the lane has a queue":      {2 * ms, 0, 2 * mostCalmDelay, IdleShare / 40.0},

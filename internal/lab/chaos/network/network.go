@@ -39,7 +39,7 @@ type Network struct {
 	nodes   map[string]int // by address
 	rules   map[*Rule]bool // true if it is for clients
 	changed chan struct{}  // closed when a rule is lifted
-	applied int            // counts the rules, lifted or not
+	changes int            // counts the rules that were added or lifted
 	tunnels map[*tunnel]bool
 }
 
@@ -97,11 +97,11 @@ func (n *Network) SetAddresses(addresses []string) {
 // Apply adds a rule for the links between nodes, until lift is called.
 func (n *Network) Apply(rule Rule) (lift func()) { return n.add(rule, false) }
 
-// Applied counts the rules that have ever been added.
-func (n *Network) Applied() int {
+// Changes counts the times that a rule has been added or lifted.
+func (n *Network) Changes() int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.applied
+	return n.changes
 }
 
 // ApplyToClients is Apply for the links between Clients and nodes.
@@ -111,11 +111,12 @@ func (n *Network) add(rule Rule, toClients bool) (lift func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.rules[&rule] = toClients
-	n.applied++
+	n.changes++
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		delete(n.rules, &rule)
+		n.changes++
 		close(n.changed)
 		n.changed = make(chan struct{})
 	}

@@ -67,7 +67,7 @@ var Failpoints = []string{
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
 	"child-filled", "parent-sealed", "child-serving", "index-cut-over", "wait-before-demotion", "write-follows",
-	"mark-inherited", "primary-chosen", "apply", "prompt-sync",
+	"mark-inherited", "primary-chosen", "apply", "prompt-sync", "serve",
 }
 
 func (n *nemesis) leader() int {

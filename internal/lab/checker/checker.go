@@ -5,7 +5,8 @@
 // Versions put each record's writes in order, and the calls' times bound when
 // each version began and ended (life.go). Keys and unique values go to Porcupine
 // (keys.go, owners.go), and each page is compared with what its records may have
-// been and must have been while it was read (pages.go, walks.go). An expiry is a delete that nobody sent (expiry.go).
+// been and must have been while it was read (pages.go, walks.go, scans.go). A refused cursor needs a cause (cursors.go).
+// An expiry is a delete that nobody sent (expiry.go).
 // A name that is dropped and created again is first split into its lifetimes (lifetimes.go). A change feed is compared with those versions (feeds.go).
 // The parts of a transaction are judged as single calls, and then together (cycles.go, transactions.go).
 // Wherever a history allows
@@ -19,6 +20,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/history"
@@ -63,7 +65,8 @@ type Options struct {
 	// RealBounds says that the nodes had their real bounds on a page's work, so that one of a few small records may not stop early.
 	// The gain was not measured. It is off since schedules lower those bounds. Turn it on for real processes. See journal/testing/weakened-tests.md.
 	RealBounds bool
-	// ExactWalks demands that a walk by cursor has each record that matched throughout once, however it moved.
+	// ExactWalks demands that a walk by cursor has each record that matched throughout once, however it moved,
+	// and that it fails only for a cause. The history must then have its remakes.
 	// It is off since walks need data format 6 for that. Turn it on unless the run upgrades a cluster. See journal/indexes/exact-walks.md.
 	ExactWalks bool
 	// Timeout bounds Porcupine's search for one key or value; by default a
@@ -96,6 +99,8 @@ type Report struct {
 	Keys, Values, Rows, Changes, Open int
 	// Transactions counts those that were searched for cycles, transactional gets too.
 	Transactions int
+	// RefusedCursors counts the walks that ended in an error, and were searched for its cause.
+	RefusedCursors int
 }
 
 // Err is nil if the history passed, and otherwise explains the first
@@ -127,6 +132,9 @@ func (r *Report) String() string {
 		text.WriteByte('\n')
 	}
 	fmt.Fprintf(&text, "checked %d keys, %d unique values, %d rows and %d changes; %d writes stayed unknown", r.Keys, r.Values, r.Rows, r.Changes, r.Open)
+	if r.RefusedCursors > 0 {
+		fmt.Fprintf(&text, "\nsought the causes of %d refused cursors", r.RefusedCursors)
+	}
 	if r.Transactions > 0 {
 		fmt.Fprintf(&text, "\nsearched %d transactions for cycles", r.Transactions)
 	}
@@ -163,18 +171,24 @@ func History(h *history.History, options Options) *Report {
 	}
 	c.separateLifetimes()
 	c.sortOut()
+	for _, r := range h.Remakes {
+		for _, x := range c.indexes {
+			if x.Table == r.Table && (x.Name == r.Index || x.Local && r.Index == "") {
+				x.remakes = append(x.remakes, r)
+			}
+		}
+	}
 	for _, t := range c.tables {
 		c.checkKeys(t)
 		c.checkConserved(t)
 	}
-	c.checkWrittenOnce()
-	c.checkCycles()
-	c.checkOwners()
+	checks := []func(*checker){(*checker).checkWrittenOnce, (*checker).checkCycles, (*checker).checkOwners}
 	for _, x := range c.indexes {
-		c.checkPages(x)
-		c.checkTotals(x)
-		c.checkIndexable(x)
+		for _, check := range []func(*checker, *index){(*checker).checkPages, (*checker).checkIndexScans, (*checker).checkTotals, (*checker).checkIndexable} {
+			checks = append(checks, func(c *checker) { check(c, x) })
+		}
 	}
+	c.sideBySide(checks)
 	c.checkInvalid()
 	for _, f := range h.FailedBuilds {
 		c.checkFailure(f)
@@ -186,6 +200,27 @@ func History(h *history.History, options Options) *Report {
 	c.checkProgress()
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return c.Report
+}
+
+// sideBySide runs checks that change nothing but the report. That comes out as if they had run in turn.
+func (c *checker) sideBySide(checks []func(*checker)) {
+	const manyCalls = 20_000 // A schedule has fewer, and runs beside other schedules.
+	reports := make([]Report, len(checks))
+	var running sync.WaitGroup
+	for i, check := range checks {
+		own := *c
+		own.Report, reports[i].Start = &reports[i], c.Start
+		if len(c.ops) < manyCalls {
+			check(&own)
+		} else {
+			running.Go(func() { check(&own) })
+		}
+	}
+	running.Wait()
+	for _, r := range reports {
+		c.Violations = append(c.Violations, r.Violations...)
+		c.Values, c.Rows, c.Transactions, c.RefusedCursors = c.Values+r.Values, c.Rows+r.Rows, c.Transactions+r.Transactions, c.RefusedCursors+r.RefusedCursors
+	}
 }
 
 // sortOut hands each operation to the records and the index that it is about.
@@ -239,7 +274,7 @@ func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 		return "a valid request must not get this error"
 	}
 	switch {
-	case t == nil || (x == nil && (op.Kind == history.KindQuery || op.Kind == history.KindDrop)):
+	case t == nil || (x == nil && (op.Search != nil || op.Kind == history.KindDrop)):
 		return "the history does not define this table or index"
 	case op.Failure != "":
 		return ""

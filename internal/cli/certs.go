@@ -153,7 +153,8 @@ every node has saved the list. Otherwise it fails and names the others, which ge
 list from the first node that they hear. It is safe to repeat.
 
 A node whose certificate is revoked is cut off until it is given a new one. So install
-the new one first, if you can. The command refuses if shards would stop without that node.
+the new one first, if you can. The command refuses if shards would stop without that
+node, or if no node answers to tell.
 The serial numbers are shown by "ledgerline certs list".`,
 		Example: "  ledgerline certs revoke 5f1c09a2b7d3e846",
 		Args:    argsFrom(1, anyNumber),
@@ -176,8 +177,11 @@ The serial numbers are shown by "ledgerline certs list".`,
 		ofNodes := nodeCertificates(ca, serials)
 		if len(ofNodes) > 0 && !*force {
 			step = func(ctx context.Context, r *remote) error { return r.refuseToStopShards(ctx, dir, serials) }
-			if err := connected(cmd, nil); errors.Is(err, errStopsShards) { // A cluster that does not answer must not hold up a revocation.
+			// The list must not be written unchecked, since the next `status --check` would give it to the nodes.
+			if err := connected(cmd, nil); errors.Is(err, errStopsShards) {
 				return err
+			} else if err != nil {
+				return fmt.Errorf("nothing is revoked, since no node has said whether that would stop shards; ask another, or add --force: %w", err)
 			}
 		}
 		// The list is written first, so that it can be copied to the nodes by hand if none answers.

@@ -7,8 +7,11 @@
 **Cause.** The command did not know who used a certificate, and the nodes cannot tell a revoked peer from a dead one.
 
 **Fix.** The command shakes hands with each node, and so sees which show the certificate. It refuses if the margins that `roll` goes by cannot spare them. A node that does not answer counts as down,
-since the status trails a death. That comes before the list is written, or the next `status --check` would revoke it after all. `--force` is for a theft that is doing harm, and a cluster that does not
-answer holds nothing up. `status` shakes hands with the nodes that are down, and says which of them run on a revoked certificate.
+since the status trails a death. That comes before the list is written, or the next `status --check` would revoke it after all. `--force` is for a theft that is doing harm.
+`status` shakes hands with the nodes that are down, and says which of them run on a revoked certificate.
+
+**A hole in that fix.** At first a cluster that did not answer held nothing up, and the list was written as before. A tester sent the first try to the dead node. The second try, or any `status --check`, then stopped the
+cluster. Nothing is now written unchecked, so a node's certificate needs `--force` while no node answers.
 
 | Other ways | Why not |
 |---|---|

@@ -32,6 +32,7 @@ func TestANodesCertificateIsNotRevokedUnaskedIfThatStopsShards(t *testing.T) {
 
 	serial, name := s.shows(t, 1), s.Nodes()[1].Name
 	s.Kill(2)
+	operate("certs", "revoke", serial, "--addr", s.Addresses()[2], "--timeout", "1s").refuses(t, "nothing is revoked")
 	operate("certs", "revoke", serial).refuses(t, "still in use at "+name)
 	if listed := run(t, localtest.Binary(t), "certs", "list", "--dir", operator).succeeds(t); strings.Contains(listed, "revoked") {
 		t.Errorf("a check of the status would revoke it after all:\n%s", listed)

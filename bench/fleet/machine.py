@@ -90,8 +90,9 @@ class Machine:
                     "--advertise", f"{host}:{port}", "--advertise-http", f"{host}:{port + 1}", *flags)
         if not self.pid("echo"):
             self.background("echo", o.program, "bench", "echo", "--listen", f"{o.listen}:{ECHO_PORT}")
-        if not self.pid("samples"):
-            self.background("samples", sys.executable, *sys.argv[:sys.argv.index("start")], "sample")
+        if not self.pid("timeline"):
+            pages = [f"--metrics=http://{host}:{port + 1}/metrics" for _, port in self.nodes()]
+            self.background("timeline", sys.executable, Path(__file__).parents[1] / "timeline.py", "record", *pages)
         for name, port in self.nodes():
             while self.pid(name) or time.time() < began + 1:
                 try:
@@ -124,19 +125,6 @@ class Machine:
                 for pid in pids:
                     os.kill(pid, what)
                 time.sleep(period * share / 100)
-
-    def sample(self):
-        """Prints each second: the time, the machine's ticks as in /proc/stat, and the nodes' ticks and bytes written."""
-        while True:
-            time.sleep(1 - time.time() % 1)
-            ticks = written = 0
-            for pid in filter(None, (self.pid(node) for node, _ in self.nodes())):
-                try:
-                    ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15]))
-                    written += int(Path(f"/proc/{pid}/io").read_text().split()[3])
-                except OSError:
-                    pass  # It has just ended.
-            print(round(time.time()), *Path("/proc/stat").read_text().split()[1:9], ticks, written, flush=True)
 
     def inspect(self, name, seconds="0"):
         """Keeps the nodes' metrics, and perhaps a CPU profile of some seconds."""
@@ -191,7 +179,7 @@ class Machine:
         self.background(name, self.o.program, "bench", "merge", "--seconds", "--json", self.logs / f"{name}-all.json", *parts)
 
     def pack(self):
-        """Puts the logs, the samples and the joined results into one archive, in the place of the last."""
+        """Puts the logs, the timeline and the joined results into one archive, in the place of the last."""
         self.o.results.mkdir(parents=True, exist_ok=True)
         with tarfile.open(self.o.results / "logs.tar.xz", "w:xz", preset=2) as archive:
             for path in self.logs.iterdir():
@@ -201,7 +189,7 @@ class Machine:
 
 
 STEPS = [step.__name__ for step in (
-    Machine.init, Machine.start, Machine.send, Machine.starve, Machine.sample, Machine.inspect, Machine.health,
+    Machine.init, Machine.start, Machine.send, Machine.starve, Machine.inspect, Machine.health,
     Machine.bench, Machine.floor, Machine.wait, Machine.merge, Machine.pack)]
 
 if __name__ == "__main__":

@@ -41,6 +41,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [Each segment of a scan passed over the whole index](bug-segments-pass-over-the-whole-index.md)
 - [A dead relay failed the pages of a hot value whose own shards all served](dead-relay-fails-a-healthy-value.md)
 - [Two answers that an index's definition changed in silence](bug-sum-and-scan-leads.md)
 - [One stalled base shard failed healthy pages, despite the extensions](bug-stalled-shard-fails-healthy-pages.md)
@@ -361,6 +362,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Reboots, power cuts and planned stops
 
+- [A node that stopped waited for its compactions](bug-stop-waits-for-compactions.md)
 - [A power cut in a slow sync made a sound disk a copy](bug-slow-sync-made-a-copy.md)
 - [The guard against resumed snapshots stopped sound majorities](bug-challenges-waited-for-the-dead.md)
 - [Bug 31: two reboots in turn beside a dead node stopped shards](bug-31-reboots-in-turn.md)
@@ -688,6 +690,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Tests, benchmarks and tools
 
+- [The benchmark went on sending by HTTP to a lost node](bug-bench-sends-to-a-lost-node.md)
 - [A scene of TestRaces took 167 s of its 180](bug-slow-scene-of-testraces.md)
 - [`./test.sh` failed on a fresh machine](bug-tests-need-spin.md)
 - [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)

@@ -134,17 +134,17 @@ class Machine:
                 (self.logs / f"{name}-{node}.pprof").write_bytes(self.page(port, f"/debug/pprof/profile?seconds={seconds}", int(seconds) + 20))
 
     def health(self):
-        """Sums up the status. The top merchant is taken to be on its index's largest shard."""
+        """Sums up the status. The top merchant is on its index's largest shard, whose size is 0 for a moment after it changes leader."""
         status = self.status()
         names = {node["id"]: node["name"] for node in status.get("nodes", [])}
         shards = status.get("shards", [])
         print(f"at {time.time():.0f}: {sum(node['up'] for node in status.get('nodes', []))} of {len(names)} nodes are up,",
-              f"{sum(not s['leader'] for s in shards)} of {len(shards)} shards lack a leader, and",
+              f"{sum(not s.get('leader') for s in shards)} of {len(shards)} shards lack a leader, and",
               f"{sum(s['healthy_replicas'] < len(s['nodes']) for s in shards)} a replica;", json.dumps(status.get("traffic")))
         print(json.dumps(status.get("problems", [])[:3])[:600])
         if listings := [s for s in shards if s.get("index") == "open_by_merchant"]:
             top = max(listings, key=lambda s: s["bytes"])
-            print(f"the top merchant's shard {top['id']} is led by {names.get(top['leader'])}, among", *map(names.get, top["nodes"]))
+            print(f"the top merchant's shard {top['id']} is led by {names.get(top.get('leader'))}, among", *map(names.get, top["nodes"]))
 
     def bench(self, name, scenario, *flags):
         """Starts this generator's part of a scenario. Its log and its result get the name."""

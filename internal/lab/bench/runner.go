@@ -129,10 +129,14 @@ func (r *Runner) Finish(ctx context.Context, result *report.Result, out io.Write
 	return cmp.Or(publish(result, out, r.JSON, r.Part.Count > 1), err, unsaved)
 }
 
+// dividesAudit reports whether there are too many orders for each part to scan them all. That goes by the whole table, since
+// the more parts there are, the fewer orders each has, and the more often all would be read. `bench merge` joins the tallies only of single runs.
+func (r *Runner) dividesAudit(result *report.Result) bool {
+	return r.Size.Orders > r.TrackedOrders && r.Part.Count > 1 && len(result.Series) > 0 && len(result.Runs) == 0
+}
+
 func (r *Runner) audit(ctx context.Context, result *report.Result) error {
-	// Parts with so many orders cannot each scan them all. `bench merge` joins the tallies only of single runs.
-	large := r.generator.Oracle.Settles() && r.Part.Count > 1 && len(result.Series) > 0 && len(result.Runs) == 0
-	if !r.sharesAudit && !large {
+	if !r.sharesAudit && !r.dividesAudit(result) {
 		err := r.generator.Audit(ctx, r.byStatus)
 		result.Audited = err == nil
 		return err

@@ -106,7 +106,7 @@ func (s Shop) EachAccountOf(ctx context.Context, share Part, visit func(Account)
 // so each comes with the one before it.
 func (s Shop) EachEmailOf(ctx context.Context, share Part, visit func(entry, before Account)) error {
 	// The scan of a unique index reads each row at its base shard, a few at a time, so one reader cannot keep a shard busy.
-	const readersPerShard = 8
+	const readersPerShard = 16
 	req := &api.ScanRequest{
 		Table: Accounts, Index: ByEmail, Inexact: true, Project: []string{"id", "email"}, Segments: readersPerShard * s.Layout.EmailShards,
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 
 // askStep is how many times as much a shard is then asked for.
 const askStep = 4
+
+// errOneShard ends the tries at a page that has needed no other shard. No row can have moved out of its sight, however long it took.
+var errOneShard = errors.New("the page is of one shard")
 
 // divideIndex begins with the shards at which the segment's values begin. A shard keeps its entries in the order of their values,
 // and not of their hashes. So any other would pass over all that it has, for each segment, and as a rule find nothing.
@@ -116,12 +120,16 @@ func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byt
 	}
 	err := lookback.Read(ctx, margin, func(try *lookback.Try) (err error) {
 		s.try = try
-		rows, horizon, err = s.readAtOnce(ctx)
+		if rows, horizon, err = s.readAtOnce(ctx); err == nil && len(s.parts) == 1 {
+			return errOneShard
+		}
 		return err
 	})
 	s.try = nil
 	if lookback.FellShort(err) {
 		s.page.Inexact, err = true, nil
+	} else if errors.Is(err, errOneShard) {
+		err = nil
 	}
 	return rows, horizon, err
 }

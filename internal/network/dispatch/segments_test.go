@@ -17,8 +17,8 @@ type wideIndex struct {
 	forwardingNode
 	mu    sync.Mutex
 	asked []int
-	// widest is what each of them says.
-	widest uint32
+	// widest and lagMs are what each of them says.
+	widest, lagMs uint32
 }
 
 const wideShards, firstWideShard = 8, tableShard + 1
@@ -29,7 +29,7 @@ func (w *wideIndex) Submit(req *api.NativeRequest, _ func() bool, respond func(*
 	w.mu.Lock()
 	w.asked = append(w.asked, int(req.Shard-firstWideShard))
 	w.mu.Unlock()
-	respond(&api.NativeReply{Scan: &api.ScanReply{LagMs: new(uint32), Widest: w.widest}})
+	respond(&api.NativeReply{Scan: &api.ScanReply{LagMs: new(w.lagMs), Widest: w.widest}})
 }
 
 func (w *wideIndex) shardsAskedFor(t *testing.T, segment, segments uint32) []int {
@@ -52,7 +52,7 @@ func (w *wideIndex) shardsAskedFor(t *testing.T, segment, segments uint32) []int
 		t.Fatal(page, err)
 	}
 	slices.Sort(w.asked)
-	return slices.Compact(w.asked)
+	return slices.Compact(slices.Clone(w.asked))
 }
 
 func TestASegmentOfAnIndexAsksOnlyTheShardsThatMayHaveItsRows(t *testing.T) {
@@ -73,6 +73,16 @@ func TestASegmentOfAnIndexAsksOnlyTheShardsThatMayHaveItsRows(t *testing.T) {
 		w := &wideIndex{widest: c.widest}
 		if asked := w.shardsAskedFor(t, c.segment, c.segments); !slices.Equal(asked, c.want) {
 			t.Errorf("segment %d of %d, with a width of %d, asked shards %v and not %v", c.segment, c.segments, c.widest, asked, c.want)
+		}
+	}
+}
+
+// A try that falls short is made again, which only a page of several shards has any use for.
+func TestAPageOfOneShardIsReadOnceHoweverFarItLags(t *testing.T) {
+	for widest, again := range map[uint32]bool{1: false, 2: true} {
+		w := &wideIndex{widest: widest, lagMs: 1000}
+		if w.shardsAskedFor(t, 3, wideShards); len(w.asked) > int(2*widest-1) != again {
+			t.Errorf("with a width of %d, the calls went to %v", widest, w.asked)
 		}
 	}
 }

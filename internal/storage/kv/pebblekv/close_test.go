@@ -113,3 +113,37 @@ func TestTheLastFlushOfABusyNodeHasSeveralWriters(t *testing.T) {
 		t.Errorf("%d tables were written", tables.Load())
 	}
 }
+
+func TestOpeningDoesNotWaitForACompactionThatIsDue(t *testing.T) {
+	t.Parallel()
+	disk, begun, opened := vfs.NewMem(), make(chan struct{}), make(chan struct{})
+	cfg := Config{FS: disk, Dir: "state", MemoryBytes: 1 << 30}
+	e, err := open(cfg, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
+	must(t, err)
+	for round := range l0CompactionThreshold {
+		setRandomRows(e, 1, round, 4)
+		e.Flush()
+	}
+	must(t, e.Close())
+
+	begin := sync.OnceFunc(func() { close(begun) })
+	cfg.FS = &tableWatchFS{disk, func(_ string, category vfs.DiskWriteCategory) {
+		if category == "pebble-compaction" {
+			begin()
+			select {
+			case <-opened:
+			case <-time.After(time.Minute):
+				t.Error("opening has waited for a compaction")
+			}
+		}
+	}}
+	e, err = Open(cfg)
+	must(t, err)
+	close(opened)
+	select {
+	case <-begun:
+	case <-time.After(time.Minute):
+		t.Error("the compaction has not begun afterwards")
+	}
+	must(t, e.Close())
+}

@@ -116,7 +116,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	e.resident, e.refreshDue = resident.New(e.cfg.residentTables()), make(chan struct{}, 1)
 	options := e.options()
-	options.Experimental.CompactionScheduler = newScheduler()
+	options.Experimental.CompactionScheduler = newScheduler(&e.serving)
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
 	options.Cache = pebble.NewCache(options.CacheSize)

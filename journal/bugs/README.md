@@ -23,6 +23,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Transactions
 
+- [Large transactions collapsed the cluster (partly open)](bug-large-transactions-collapse.md)
 - [Transactions on busy records collapsed, or timed out in place of being refused](bug-transactions-on-busy-records-collapse.md)
 - [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
 - [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)
@@ -42,6 +43,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 ## Queries, scans and counts
 
 - [Each segment of a scan passed over the whole index](bug-segments-pass-over-the-whole-index.md)
+- [A crowd of counts collapsed the cluster, and it stayed down](bug-late-counts-scan-the-table.md)
+- [A filtered exact scan of long lists held its lane](bug-long-lists-hold-a-lane.md)
+- [Pages that waited for a locked record crowded out their table's others](bug-locked-record-closes-the-gate.md)
+- [Abandoned totals of a spread value failed other totals](bug-abandoned-totals-pile-up.md)
 - [A dead relay failed the pages of a hot value whose own shards all served](dead-relay-fails-a-healthy-value.md)
 - [Two answers that an index's definition changed in silence](bug-sum-and-scan-leads.md)
 - [One stalled base shard failed healthy pages, despite the extensions](bug-stalled-shard-fails-healthy-pages.md)
@@ -108,6 +113,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Overlapping unique lists deadlocked](bug-unique-lists-deadlock.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
 - [`index verify` denied that a local index exists](bug-verify-denies-a-local-index.md)
+- [A cancelled shadow's new leader held up a sign-up](bug-cancelled-shadow-holds-a-claim.md)
 - [Permits for early grants stalled a unique index](bug-permits-stall-a-unique-index.md)
 - [One duplicate after a restore stopped all logins and sign-ups](bug-one-duplicate-stops-all-logins.md)
 - [A replica that had missed a whole build stopped all sign-ups](bug-replica-that-missed-a-build.md)
@@ -164,6 +170,9 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [An older manifest that was put back passed for the latest](bug-older-manifest-passes.md)
+- [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
+- [A retry counted twice after a promotion, beside one fast clock](bug-retry-from-a-fast-clock-after-a-promotion.md)
 - [Six holes in the fixes of the switch-over](holes-in-the-fixes-of-the-switch-over.md)
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
 - [A standby denied the tables and indexes that it was restoring again](standby-denies-what-it-restores-again.md)
@@ -306,6 +315,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## DynamoDB's protocol
 
+- [A Query's open range ran on into other kinds of value](bug-open-range-crosses-kinds.md)
+- [A token's holder failed every transaction of a table with short keys](bug-token-holder-breaks-short-keys.md)
 - [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
 - [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)
 - [NextToken depends on the order of a map](next-token-depends-on-the-order-of-a-map.md)
@@ -501,6 +512,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
 - [A rotation of `*.log` on all machines stopped the cluster for good](bug-emptied-logs.md)
 - [Obsolete tables could pile up until the disk was full](bug-obsolete-tables-pile-up.md)
+- [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
 - [A copy that was started twice shut out its paused original](bug-copy-started-twice.md)
@@ -508,7 +520,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A count scanned the table for a `no-scans` key](bug-count-scans-for-a-no-scans-key.md)
 - [Two CSV files gave a column of an offline table two kinds](bug-two-kinds-in-an-offline-table.md)
 - [An index took the cursor of another](bug-cursor-of-another-index.md)
-- [A shard with a damaged replica waited for an operator (open)](bug-damaged-replica-waits.md)
+- [A shard with a damaged replica waited for an operator](bug-damaged-replica-waits.md)
 - [A bad sector in a small file kept its node down for good](bug-bad-sector-in-a-small-file.md)
 - [A node whose directory was deleted went on serving](bug-deleted-directory-goes-on-serving.md)
 - [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
@@ -565,6 +577,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A drain never ended beside the catalog's default of five](bug-drain-waits-for-five-catalog-replicas.md)
 - [A drain could end too soon, or be refused for a dropped table](bug-drain-ends-early-or-not-at-all.md)
 - [A node did not stop on SIGTERM](bug-node-that-did-not-stop.md)
+- [A crash in a leader's code went from node to node without end](bug-crashes-outside-apply.md)
+- [Beside a dead node, shards served a moment before a partner could reboot](bug-shards-serve-before-a-partner-may-reboot.md)
+- [The recovery poll of a large cluster buried the catalog's members](bug-poll-buries-the-catalog.md)
+- [Revoking a node's certificate beside a dead node stopped the cluster](bug-revocation-stops-the-cluster.md)
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
 - [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
 - [Bug 53: a slow rebuild started again for ever, and its test held only by its seed](bug-53-slow-rebuilds.md)

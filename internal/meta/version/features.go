@@ -131,6 +131,8 @@ const (
 
 // The features of format 7.
 const (
+	// FilledJoiners lets a give-up go on from a last copy that had yet to be promoted.
+	FilledJoiners Feature = Format7
 	// LastingCursors keeps cursors good through the rise from format 5, beside dropped indexes, and between moves in a spread value.
 	LastingCursors Feature = Format7
 	// ClockSteps has the catalog keep the last jumps of the cluster's time, for backups that have not seen them.
@@ -155,7 +157,9 @@ const (
 	FeedStarts Feature = Format7
 	// ScannedValues lets a stalled replica read its pending values from its records.
 	ScannedValues Feature = Format7
-	// LastDeletes tells an import that is resumed late since when a shard has deleted nothing.
+	// HeldReads lets a base shard say that a page's read waits for a record, and so is no load.
+	HeldReads Feature = Format7
+	// LastDeletes tells an import that is resumed late since when a record has not been deleted.
 	LastDeletes Feature = Format7
 	// OfflineSamples lets an import look at the records of an offline table.
 	OfflineSamples Feature = Format7

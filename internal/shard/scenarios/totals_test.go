@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -274,4 +275,97 @@ func TestALongSpellingOfASummedNumberIsNotCopiedIntoADelete(t *testing.T) {
 	}
 	commit.Release()
 	orders.total(deleting.token()).totals(1, "2")
+}
+
+// abandonTotals leaves watches of merchant 1 at its first bucket, as its totals do while another bucket is down.
+func (x build) abandonTotals(n int) {
+	first := x.bucket(doc(`"merchant":1`), 0)
+	for range n {
+		opens := &wire.Bucket{Opens: true, Query: &api.QueryRequest{Match: doc(`"merchant":1`), Count: true, Total: true}}
+		x.submit(first, &wire.Request{Op: &wire.Request_Bucket{Bucket: opens}}).code()
+	}
+}
+
+func TestAbandonedTotalsCostNoOtherTotalItsWatch(t *testing.T) {
+	for name, c := range map[string]struct{ before, after int }{"many watches": {5000, 0}, "many entrants": {2000, 200}} {
+		t.Run(name, func(t *testing.T) {
+			eitherWay(t, fourShards, func(s *scenario, orders build) {
+				s.openAllWorth(20, "2")
+				orders.spread(4).succeeds()
+				s.Run(time.Second)
+				orders.abandonTotals(c.before)
+				opening := s.Hold(answered(func(r *wire.Request) bool { return r.GetBucket().GetOpens() }))
+				total := orders.total()
+				s.Run(moment)
+				for i := range c.after {
+					s.openWorth(fmt.Sprint("new", i), "3").succeeds()
+				}
+				s.Run(tick)
+				opening.Release()
+				total.totals(20, "40")
+			})
+		})
+	}
+}
+
+// Each stretch takes 30 ms, so 13 totals of four fit into the time for which the others wait.
+func TestLongTotalsTakeTurnsAndTheExcessIsRefused(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(3500, "2")
+	for i := range 1500 {
+		s.put(fmt.Sprint("other", i), `"merchant":2,"open":true,"at":1`).succeeds()
+	}
+	def := openOrders()
+	def.Include = []string{"worth"}
+	orders := s.ready(def)
+	orders.shard().Busy = 30 * time.Millisecond
+	var totals []*call
+	for range 100 {
+		totals = append(totals, orders.total())
+	}
+	other := orders.query(&api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":2`)})
+	s.Run(150 * time.Millisecond)
+	other.succeedsAtOnce().totals(1500, "")
+
+	s.Run(timeout / 3)
+	counted := slices.IndexFunc(totals, func(c *call) bool { return c.code() != ok })
+	s.expect(counted >= 10 && counted <= 15, "the first %d are counted", counted)
+	for _, c := range totals[:counted] {
+		c.totals(3500, "7000")
+	}
+	for _, c := range totals[counted:] {
+		c.gets(api.Error_OVERLOADED)
+	}
+	orders.total().totals(3500, "7000")
+}
+
+func TestALongTotalThatWaitsForARecordKeepsNoOtherFromItsTurn(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(2500, "2")
+	s.put("bob", `"merchant":1,"open":true,"at":5,"worth":2`).succeeds()
+	orders := s.ready(openOrders())
+	undecided := s.Hold(commits(s.home("ann")))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	undecided.Await()
+	waiting := orders.total().waits(tick) // Its sum is read from the records.
+	count := orders.query(&api.QueryRequest{Count: true, Total: true})
+	s.Run(3 * tick)
+	count.succeedsAtOnce().totals(2501, "")
+	undecided.Release()
+	waiting.totals(2501, "5002")
+}
+
+// Its caller counts the table instead. A refusal would only have it try again, for ever.
+func TestATotalThatIsTooLargeForItsTimeSaysSoBesideAShortOne(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(12_000, "2")
+	for i := range 1500 {
+		s.put(fmt.Sprint("other", i), `"merchant":2,"open":true,"at":1`).succeeds()
+	}
+	orders := s.ready(openOrders())
+	orders.shard().Busy = 50 * time.Millisecond
+	large, q := &call{scenario: s}, &api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":1`)}
+	orders.shard().Submit(&wire.Request{Op: &wire.Request_Query{Query: q}}, 600*time.Millisecond, func(reply *wire.Reply) { large.reply = reply })
+	orders.query(&api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":2`)}).totals(1500, "")
+	s.expect(large.succeeds().reply.GetQuery().StoppedEarly, "it has ended in time")
 }

@@ -20,10 +20,12 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -53,6 +55,11 @@ type Build struct {
 	ShardOf func(e schema.Entry, stored *wire.Stored) api.ShardID
 	// CountsMistyped says that the cluster's data format can hold that count.
 	CountsMistyped bool
+}
+
+// PassesOver reports whether the build counts an unindexable record as one of another type, and goes on.
+func (b *Build) PassesOver(doc record.Doc) bool {
+	return b.CountsMistyped && topology.PassesOverValueless(b.Index) && b.Schema.HasNoValue(doc)
 }
 
 // Shard is what a Backfiller needs of its leader.

@@ -11,6 +11,7 @@
 //	scan.go      one bucket's rows, and checking them on read
 //	reading.go   taking a page's entries at one moment
 //	total.go     counting a range of any length
+//	turns.go     making only a few long totals at a time
 //	kept.go      the totals that an index keeps
 //	entrants.go  counting a record in only one bucket of a spread value
 //	whole.go     this shard's part in a scan of the whole index
@@ -32,6 +33,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
@@ -126,10 +128,12 @@ type Server struct {
 	// queuedScans counts those that wait for the lane to have time.
 	queuedScans int
 	// totals holds the scans that are counting. See NoteVisible.
-	totals     []*scan
-	watches    watches
-	departures departures
-	spareRows  []state.Entry // see recycle
+	totals []*scan
+	// roundsInTurn counts the rounds that totals have made in their turns.
+	roundsInTurn int
+	watches      watches
+	departures   departures
+	spareRows    []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
 	// lacksGrants says that it may lack a holder of any value then, since a claim may have been granted early.
@@ -201,7 +205,7 @@ func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
 // Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
 func (s *Server) Tick() {
 	s.checks, s.ticks = 0, s.ticks+1
-	s.dropEndedTotals()
+	s.giveTurns()
 	s.dropLateWatches()
 	if len(s.departures.all) > 0 {
 		s.departures.trim(s.env.Now())
@@ -382,6 +386,7 @@ func (s *Server) readRecords(req *shard.Request, p plan, read *wire.Read, done f
 func (s *Server) readRecordsBy(table *api.Table, req *shard.Request, p plan, read *wire.Read, done func(*wire.ReadReply)) {
 	to := schema.RecordShard(table, read.Keys[0])
 	here := &wire.Read{Keys: read.Keys, Build: read.Build, RecordBytes: read.RecordBytes}
+	here.Yields = version.Has(s.env.View().Format, version.HeldReads)
 	if n := slices.IndexFunc(read.Keys, func(key []byte) bool { return schema.RecordShard(table, key) != to }); n > 0 {
 		here.Keys = read.Keys[:n]
 	}
@@ -423,6 +428,12 @@ func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.R
 		case reply.Error != nil && p.hedges:
 		case reply.Error != nil:
 			req.Fail(reply.Error)
+		case reply.GetRead().GetHeld():
+			if !req.Answered() {
+				again := read.CloneVT()
+				again.Yields, again.Waits = false, true
+				s.readAt(req, p, to, again, gone, done)
+			}
 		case req.Reserve(s.env.Rand(), reply.SizeVT()):
 			// To look into a record of many fields takes far longer than to fetch it.
 			s.env.Share(req, func() {

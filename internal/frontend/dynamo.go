@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -38,15 +40,21 @@ func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		delay := func() { s.throttle.Delay(ctx, limits.RefusalCost(len(body))) }
+		var refusal error
 		if signature != nil {
+			// It is asked first, or the time that has judged the signature might not be the one that is sure.
+			sure := s.backend.Load().timeIsSure()
 			err = signature.Verify(r, body, dynamo.Service, secret, backend.ClusterTime())
+			if _, untimely := errors.AsType[sigv4.Untimely](err); untimely && (!sure || call.write && dynamo.IsRetry(r)) {
+				refusal = api.Errorf(api.Error_UNAVAILABLE, "%v; either the caller's clock is wrong, or this node's", err)
+			}
 		}
 		if err != nil {
 			_ = s.refuse(ctx, api.Errorf(api.Error_UNAUTHENTICATED, "%v", err))
 			task.Of(ctx).Block(func() {
 				delay()
 				w.Header().Set("Connection", "close")
-				refuse(dynamo.BadSignature(err))
+				refuse(cmp.Or(refusal, dynamo.BadSignature(err)))
 			})
 		} else {
 			dynamo.Serve(ctx, backend, s.turns, w, r, body, delay)
@@ -88,8 +96,9 @@ type dynamoBackend struct {
 	server *Server
 }
 
+// Table needs only the right to see a schema. Each read or write of items asks for its own.
 func (d dynamoBackend) Table(ctx context.Context, name string, fresh bool) (*api.Table, error) {
-	b, _, err := d.server.authorize(ctx, name, api.Grant_READ)
+	b, _, err := d.server.authorize(ctx, name, api.Grant_STATUS)
 	if err == nil && fresh {
 		if task.Of(ctx).Decline() {
 			return nil, declined()

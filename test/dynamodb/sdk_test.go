@@ -116,6 +116,7 @@ func TestTheGoSDK(t *testing.T) {
 	t.Parallel()
 	r, admin := newRig(t, localtest.Binary(t))
 	t.Run("signatures and rights", func(t *testing.T) { r.signatures(t, admin) })
+	t.Run("signatures of another time", func(t *testing.T) { r.skewedSignatures(t, admin) })
 	t.Run("a unique email", r.uniqueEmail)
 	t.Run("a batch with a duplicate", r.failedBatch)
 	t.Run("a description counts the items", r.itemCount)
@@ -146,6 +147,11 @@ func (r *rig) signatures(t *testing.T, admin aws.Credentials) {
 		_, err := dynamodb.New(options, signedBy(credentials)).PutItem(t.Context(), put)
 		wantCode(t, err, code)
 	}
+	watcher := signedBy(r.credentials(t, "watcher", "*:status"))
+	if _, err := r.DescribeTable(t.Context(), &dynamodb.DescribeTableInput{TableName: put.TableName}, watcher); err != nil {
+		t.Errorf("a key that may see all schemas gets %v", err)
+	}
+	r.seesNoItems(t, watcher)
 	ctx, shop, writer := t.Context(), put.TableName, signedBy(r.credentials(t, "writer", "shop:write"))
 	arn := must(r.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: shop})).Table.TableArn
 	denied := func(_ any, err error) {
@@ -169,6 +175,22 @@ func (r *rig) signatures(t *testing.T, admin aws.Credentials) {
 	if got := must(r.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: put.TableName, Key: put.Item}, signedBy(reader))); got.Item != nil {
 		t.Errorf("a refused write made %v", got.Item)
 	}
+}
+
+func (r *rig) seesNoItems(t *testing.T, as func(*dynamodb.Options)) {
+	ctx, shop, key := t.Context(), new("shop"), item{"pk": s("never"), "sk": n(0)}
+	denied := func(_ any, err error) {
+		t.Helper()
+		wantCode(t, err, "AccessDeniedException")
+	}
+	denied(r.GetItem(ctx, &dynamodb.GetItemInput{TableName: shop, Key: key}, as))
+	denied(r.PutItem(ctx, &dynamodb.PutItemInput{TableName: shop, Item: key}, as))
+	denied(r.Scan(ctx, &dynamodb.ScanInput{TableName: shop}, as))
+	denied(r.Query(ctx, &dynamodb.QueryInput{TableName: shop, KeyConditionExpression: new("pk = :pk"), ExpressionAttributeValues: item{":pk": s("a")}}, as))
+	denied(r.BatchGetItem(ctx, &dynamodb.BatchGetItemInput{RequestItems: map[string]types.KeysAndAttributes{"shop": {Keys: []item{key}}}}, as))
+	denied(r.TransactGetItems(ctx, &dynamodb.TransactGetItemsInput{TransactItems: []types.TransactGetItem{{Get: &types.Get{TableName: shop, Key: key}}}}, as))
+	denied(r.ExecuteStatement(ctx, &dynamodb.ExecuteStatementInput{Statement: new("SELECT * FROM shop")}, as))
+	denied(r.DeleteTable(ctx, &dynamodb.DeleteTableInput{TableName: shop}, as))
 }
 
 func (r *rig) uniqueEmail(t *testing.T) {

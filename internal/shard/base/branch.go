@@ -237,6 +237,9 @@ func (b *branch) earlierResult(w *write) (*wire.IdempotencyRecord, *api.Error) {
 			return result, doubt
 		}
 	}
+	if use := b.step.TokenUse; use != nil && use.TimeMs == 0 {
+		return nil, errUndatedToken()
+	}
 	return nil, nil
 }
 

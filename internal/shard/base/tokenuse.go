@@ -20,7 +20,10 @@ func (l *leader) resultFor(request []byte, use *wire.TokenUse) (result *wire.Ide
 		return l.idempotencyRecord(request), nil
 	}
 	// A try is dated by whole seconds, so it may have been signed that much later.
-	signed, now := time.UnixMilli(millisOf(request)).Add(time.Second), l.term.ClusterTime()
+	signed := time.UnixMilli(millisOf(request)).Add(time.Second)
+	now, sure := l.term.SureTime()
+	// A vote of two clocks may follow the slow one. The gateway has taken the signature's time, so it knows of a later one.
+	sure = sure && !signed.After(now.Add(schema.MaxStampError(l.options.Retention)+time.Second))
 	for _, epoch := range l.state.Epochs {
 		stored := readResult(l.space, []uint64{epoch.Number}, request)
 		if stored == nil {
@@ -33,8 +36,10 @@ func (l *leader) resultFor(request []byte, use *wire.TokenUse) (result *wire.Ide
 		case use != nil && use.Call == found.TokenUse.GetCall():
 			return found, nil
 		case result != nil:
-		case use == nil || found.TokenUse == nil || now.Before(end):
+		case use == nil || found.TokenUse == nil || sure && now.Before(end):
 			result = found
+		case !sure:
+			doubt = errUndatedToken()
 		case signed.Before(end) || l.term.AgreedTime().Before(end):
 			const text = "the token of this call is just running out, so it is not clear whether the call is a new one; send it again"
 			doubt = api.Errorf(api.Error_UNAVAILABLE, text)
@@ -44,4 +49,8 @@ func (l *leader) resultFor(request []byte, use *wire.TokenUse) (result *wire.Ide
 		return result, nil
 	}
 	return nil, doubt
+}
+
+func errUndatedToken() *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "a node has yet to compare its clock with the others', and cannot date the token of this call; send it again")
 }

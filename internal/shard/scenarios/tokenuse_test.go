@@ -113,6 +113,30 @@ func TestARepeatThatTheClocksCannotPlaceIsRefused(t *testing.T) {
 	s.expectCount("ann", 2)
 }
 
+// A node that has just started goes by its own clock, however wrong that is.
+func TestALeaderThatHasOnlyItsOwnClockNeitherDatesNorJudgesAToken(t *testing.T) {
+	s := begin(t)
+	s.Run(time.Second)
+	unsure := func(off time.Duration, req *wire.Request) *call {
+		s.ClockError, s.Unsure = off, true
+		defer func() { s.ClockError, s.Unsure = 0, false }()
+		c := s.submit(s.home("ann"), req)
+		s.Run(time.Second)
+		return c
+	}
+	unsure(time.Hour, s.underToken(1, false, "ann", "bob")).gets(api.Error_UNAVAILABLE)
+	s.sendUnderToken(1, true, "ann", "bob").succeeds()
+	unsure(time.Hour, s.underToken(1, true, "ann", "bob")).succeeds()
+	s.Run(schema.TokenLife(0) + 10*time.Second)
+	unsure(-time.Minute, s.underToken(2, false, "ann", "bob")).gets(api.Error_UNAVAILABLE)
+	signed := s.underToken(2, true, "ann", "bob")
+	s.ClockError = -time.Hour // The vote has followed that clock.
+	s.submit(s.home("ann"), signed).gets(api.Error_UNAVAILABLE)
+	s.ClockError = 0
+	s.sendUnderToken(2, true, "ann", "bob").succeeds()
+	s.expectCount("ann", 2)
+}
+
 // The first try came before the upgrade, or was made by the cluster that a standby has followed.
 func TestARetryMayHaveATokenHolderThatItsFirstTryLacked(t *testing.T) {
 	s := begin(t)

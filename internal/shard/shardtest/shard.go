@@ -520,7 +520,12 @@ func (t *term) queueIfLeading(step *Step) {
 
 func (t *term) AgreedTime() time.Time { return t.ClusterTime().Add(-t.stage.Disputed) }
 
-func (t *term) SureTime() (time.Time, bool) { return t.ClusterTime(), true }
+func (t *term) SureTime() (time.Time, bool) {
+	if t.stage.Unsure {
+		return time.Unix(0, 0), false
+	}
+	return t.ClusterTime(), true
+}
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 

@@ -63,6 +63,8 @@ type Stage struct {
 	ClockError time.Duration
 	// Disputed is the part of that which too few clocks agree on.
 	Disputed time.Duration
+	// Unsure says that the leaders have only their own clocks, as just after a start.
+	Unsure bool
 
 	t      testing.TB
 	open   shard.Opener

@@ -94,9 +94,6 @@ func CheckTime(r *http.Request, now time.Time, within time.Duration) error {
 
 // Verify returns nil if the holder of a secret has signed this request to a service, about now. The request must have no query string.
 func (s Signature) Verify(r *http.Request, body []byte, service, secret string, now time.Time) error {
-	if err := CheckTime(r, now, MaxSkew); err != nil {
-		return err
-	}
 	date, scope := r.Header.Get(dateHeader), strings.Split(s.scope, "/")
 	headers := strings.SplitN(s.signedHeaders, ";", maxSignedHeaders+1)
 	switch {
@@ -128,8 +125,14 @@ func (s Signature) Verify(r *http.Request, body []byte, service, secret string, 
 	if !hmac.Equal([]byte(hex.EncodeToString(sum)), []byte(s.signature)) {
 		return errors.New("the signature does not match the request: check the secret access key")
 	}
+	if err := CheckTime(r, now, MaxSkew); err != nil {
+		return Untimely{err}
+	}
 	return nil
 }
+
+// Untimely is the error for a signature that is right but for its time. The clock that is wrong may be the checker's.
+type Untimely struct{ error }
 
 func canonicalValue(r *http.Request, name string) string {
 	values := slices.Clone(r.Header.Values(name))

@@ -108,13 +108,18 @@ func (t *transaction) begin(sites []*site) {
 }
 
 // useOfToken goes by the caller's clock too, so that a home whose own is slow cannot have the token run out early.
+// A home that has only its own clock gives no time, and the parts then take only a retry that has its result.
 func (a *attempt) useOfToken() *wire.TokenUse {
 	term := a.home.term
 	if a.writes.TokenCall == 0 || version.Lacks(term.View().Format, version.ReusedTokens) {
 		return nil
 	}
 	id, _ := schema.ParseRequestID(a.writes.RequestId) // It has been checked.
-	return &wire.TokenUse{Call: a.writes.TokenCall, TimeMs: max(term.ClusterTime().UnixMilli(), id.Millis())}
+	use := &wire.TokenUse{Call: a.writes.TokenCall}
+	if now, sure := term.SureTime(); sure {
+		use.TimeMs = max(now.UnixMilli(), id.Millis())
+	}
+	return use
 }
 
 func (a *attempt) trailEntry() *api.TrailEntry {

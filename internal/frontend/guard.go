@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"time"
@@ -27,7 +28,7 @@ func (s *Server) letIn(ctx context.Context, req proto.Message) (*Backend, auth.R
 	if err != nil {
 		return nil, nil, err
 	}
-	s.noteExports(ctx, needs)
+	awaitAudit(s.noteExports(ctx, needs))
 	if guard.Rescue && isRescuer(ctx) { // Its certificate may have been revoked, so it is shown no key or value.
 		rights = auth.Rights{{Table: auth.AllTables, Right: api.Grant_STATUS}}
 	}
@@ -38,7 +39,7 @@ func (s *Server) letIn(ctx context.Context, req proto.Message) (*Backend, auth.R
 func (s *Server) stillLetIn(ctx context.Context, req proto.Message) error {
 	_, _, needs, err := s.authorizeRequest(ctx, auth.GuardOf(req), req, nil)
 	if err == nil {
-		s.noteExports(ctx, needs)
+		awaitAudit(s.noteExports(ctx, needs))
 	}
 	return err
 }
@@ -63,8 +64,8 @@ func (s *Server) authorizeRequest(ctx context.Context, guard *auth.Guard, req pr
 	return b, rights, needs, err
 }
 
-// noteExports records that an authorized caller reads all of a table. It never blocks.
-func (s *Server) noteExports(ctx context.Context, needs []auth.Need) {
+// noteExports records that an authorized caller reads all of a table. It never blocks, and returns what the read must wait for, or nil.
+func (s *Server) noteExports(ctx context.Context, needs []auth.Need) (writing context.Context) {
 	for _, need := range needs {
 		// A name that is no table's would let any key for all tables fill the log.
 		if !need.Export || s.backend.Load().Host.View().TableNamed(need.Table) == nil {
@@ -76,6 +77,15 @@ func (s *Server) noteExports(ctx context.Context, needs []auth.Need) {
 		}
 		name, _ := s.nameOf(ctx)
 		host, _, _ := net.SplitHostPort(originOf(ctx).address)
-		s.AuditLog.Exported(audit.Export{Caller: name, Host: host, Action: action, Table: need.Table}, time.Now())
+		// If a request is both a scan and a reading of changes, either entry shows who has read the table.
+		writing = cmp.Or(s.AuditLog.Exported(audit.Export{Caller: name, Host: host, Action: action, Table: need.Table}, time.Now()), writing)
+	}
+	return writing
+}
+
+// awaitAudit may block, since no call that is served on a loop is an export.
+func awaitAudit(writing context.Context) {
+	if writing != nil {
+		<-writing.Done()
 	}
 }

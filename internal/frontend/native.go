@@ -51,7 +51,7 @@ func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, h
 	if session.Gateway {
 		conn.Ingress.AdmitNode()
 	} else {
-		session.Exported = func(needs []auth.Need) { s.noteExports(ctx, needs) }
+		session.Exported = func(needs []auth.Need) context.Context { return s.noteExports(ctx, needs) }
 		session.KeysUnconfirmed = func() bool { return s.keysUnconfirmed(b) } // A session outlasts a pause of the node.
 		session.Account, refusal = s.admit(ctx, b, conn.Ingress)
 	}

@@ -498,9 +498,11 @@ func (x *Inspection) GetOtherHistories() *api.OtherHistories {
 }
 
 type AuditCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
-	Entries       []*api.AuditEntry      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Topic   string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Entries []*api.AuditEntry      `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They are offered again, since the nodes have changed. From data format 7 on.
+	Again         bool `protobuf:"varint,3,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *AuditCopy) GetEntries() []*api.AuditEntry {
 	return nil
 }
 
+func (x *AuditCopy) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -592,10 +601,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12F\n" +
-	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"V\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"l\n" +
 	"\tAuditCopy\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x123\n" +
-	"\aentries\x18\x02 \x03(\v2\x19.ledgerline.v1.AuditEntryR\aentries2\xeb\x05\n" +
+	"\aentries\x18\x02 \x03(\v2\x19.ledgerline.v1.AuditEntryR\aentries\x12\x14\n" +
+	"\x05again\x18\x03 \x01(\bR\x05again2\xeb\x05\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +

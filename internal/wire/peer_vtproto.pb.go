@@ -206,6 +206,7 @@ func (m *AuditCopy) CloneVT() *AuditCopy {
 	}
 	r := new(AuditCopy)
 	r.Topic = m.Topic
+	r.Again = m.Again
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*api.AuditEntry, len(rhs))
 		for k, v := range rhs {
@@ -511,6 +512,9 @@ func (this *AuditCopy) EqualVT(that *AuditCopy) bool {
 				return false
 			}
 		}
+	}
+	if this.Again != that.Again {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1087,6 +1091,16 @@ func (m *AuditCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Again {
+		i--
+		if m.Again {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Entries[iNdEx]).(interface {
@@ -1346,6 +1360,9 @@ func (m *AuditCopy) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Again {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2665,6 +2682,26 @@ func (m *AuditCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Again", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Again = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

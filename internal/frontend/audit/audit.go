@@ -2,8 +2,9 @@
 //
 // The record is lines of JSON in the node's own directory, so it needs no catalog. It promises that
 //   - a change is on disk before it is attempted, and its outcome follows under the same id;
+//   - an export is on disk before its first page is read, unless that takes over a second;
 //   - other nodes are offered copies of all but the refusals;
-//   - noting a refusal or an export never waits for the disk, and what is not written out is counted;
+//   - noting a refusal never waits for the disk, and what is not written out is counted;
 //   - it takes at most 128 MiB. Each Topic has files of its own, so that a caller who can
 //     only be refused, or only change one table, cannot push out the record of anything more.
 //
@@ -12,8 +13,10 @@
 package audit
 
 import (
+	"cmp"
 	"crypto/rand"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +61,8 @@ type Log struct {
 
 	// files is held to write or rotate any of them.
 	files sync.Mutex
+	// again is held throughout KeepAgain, since several nodes offer the same entries at once.
+	again sync.Mutex
 	// owed has the lines that the disk has refused, under that lock.
 	owed     map[Topic][]byte
 	refusals limiter
@@ -69,7 +74,7 @@ type Log struct {
 
 // New returns the log of a named node, in a directory that it makes when it first writes.
 func New(dir, node string, process *slog.Logger) *Log {
-	return &Log{dir: dir, node: node, process: process, owed: map[Topic][]byte{}}
+	return &Log{dir: dir, node: node, process: process, owed: map[Topic][]byte{}, exports: exports{wake: make(chan struct{}, 1)}}
 }
 
 // Begin records a change that is about to be attempted. Its outcome must be given to end.
@@ -107,6 +112,10 @@ func (l *Log) ShareBy(share func(Topic, []*api.AuditEntry)) {
 
 func (l *Log) keepAndShare(topic Topic, entries ...*api.AuditEntry) {
 	l.write(topic, entries...)
+	l.shareEntries(topic, entries)
+}
+
+func (l *Log) shareEntries(topic Topic, entries []*api.AuditEntry) {
 	if share := l.share.Load(); share != nil {
 		(*share)(topic, entries)
 	}
@@ -119,6 +128,25 @@ func (l *Log) Keep(topic Topic, entries []*api.AuditEntry) error {
 	}
 	l.write(topic, entries...)
 	return nil
+}
+
+// KeepAgain is Keep for entries that it may have already.
+func (l *Log) KeepAgain(topic Topic, entries []*api.AuditEntry) error {
+	if err := l.Keep(topic, nil); err != nil {
+		return err
+	}
+	l.again.Lock()
+	defer l.again.Unlock()
+	recent, err := l.Recent(topic)
+	has := map[string]bool{}
+	for _, entry := range recent {
+		has[string(appendLine(nil, entry))] = true
+	}
+	// One that is older than all of a full list may be here too, and would come again at each loss of a node.
+	entries = slices.DeleteFunc(entries, func(e *api.AuditEntry) bool {
+		return has[string(appendLine(nil, e))] || len(recent) == maxLimit && e.Time < recent[0].Time
+	})
+	return cmp.Or(err, l.Keep(topic, entries))
 }
 
 func (l *Log) complete(entry *api.AuditEntry) *api.AuditEntry {

@@ -175,7 +175,7 @@ func appendLines(path string, lines []byte) error {
 }
 
 // Read returns the newest entries that a request asks for, oldest first, and each change once.
-func (l *Log) Read(req *api.AuditRequest) (entries []*api.AuditEntry, err error) {
+func (l *Log) Read(req *api.AuditRequest) ([]*api.AuditEntry, error) {
 	topics := []Topic{Cluster, Schemas}
 	switch {
 	case req.Refusals:
@@ -185,6 +185,15 @@ func (l *Log) Read(req *api.AuditRequest) (entries []*api.AuditEntry, err error)
 		l.flush(false)
 		topics = []Topic{Exports}
 	}
+	return l.read(topics, req)
+}
+
+// Recent returns as many of a topic's newest entries as one reply may have.
+func (l *Log) Recent(topic Topic) ([]*api.AuditEntry, error) {
+	return l.read([]Topic{topic}, &api.AuditRequest{Limit: maxLimit})
+}
+
+func (l *Log) read(topics []Topic, req *api.AuditRequest) (entries []*api.AuditEntry, _ error) {
 	for _, topic := range topics {
 		for age := filesPerTopic - 1; age >= 0; age-- {
 			err := scan(l.path(topic, age), func(entry *api.AuditEntry) {

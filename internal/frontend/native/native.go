@@ -49,8 +49,8 @@ type Config struct {
 	Gateway bool
 	// KeysUnconfirmed, if set, reports whether the node can no longer tell that the caller's credentials are valid.
 	KeysUnconfirmed func() bool
-	// Exported, if set, notes a page of a scan or a feed in the audit log.
-	Exported func([]auth.Need)
+	// Exported, if set, notes a page of a scan or a feed in the audit log. The page waits for the end of what it returns, unless that is nil.
+	Exported func([]auth.Need) context.Context
 	// Refuse notes a refusal in the audit log, and returns it.
 	Refuse func(*api.Error) *api.Error
 }

@@ -210,9 +210,6 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 	case err != nil:
 		s.turnAway(native.Id, size, err)
 	case req != nil:
-		if s.Exported != nil {
-			s.Exported(auth.NativeExports(s.Host.View(), native))
-		}
 		s.start(native, req, size, fields)
 	case native.Cancel:
 		s.cancel(native.Id)
@@ -235,6 +232,10 @@ func (s *session) attest(native *api.NativeRequest) {
 }
 
 func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
+	var auditing context.Context
+	if s.Exported != nil {
+		auditing = s.Exported(auth.NativeExports(s.Host.View(), native))
+	}
 	r := newRequest()
 	r.session, r.id, r.shard, r.size, r.account = s, native.Id, native.Shard, size, s.Account
 	r.write, r.full = native.Writes() || native.Load != nil, native.Query.GetFull()
@@ -254,18 +255,30 @@ func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fiel
 	s.mu.Unlock()
 	id := native.Shard
 	r.timer = s.Requests.Start(req)
-	if turn == nil {
+	if turn == nil && auditing == nil {
 		s.Host.Submit(id, req, r.onAsked, r.onReply)
 		return
 	}
 	// The turn points to this request's reservation, so it is not used again.
-	turn.Then(func(granted bool) {
+	submit := func(granted bool) {
 		if granted {
 			s.Host.Submit(id, req, r.abandoned, r.respond)
 		} else {
 			r.respond(&wire.Reply{Error: limits.NoMemory()})
 		}
-	})
+	}
+	inTurn := func() {
+		if turn == nil {
+			submit(true)
+		} else {
+			turn.Then(submit)
+		}
+	}
+	if auditing == nil {
+		inTurn()
+	} else {
+		context.AfterFunc(auditing, inTurn)
+	}
 }
 
 func (r *request) reserve(fields int) (_ *quota.Turn, ok bool) {

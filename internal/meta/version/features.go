@@ -173,6 +173,8 @@ const (
 	ReusedTokens Feature = Format7
 	// HelplessLanes has a lane tell its peers that it cannot catch up by refusing its own writes.
 	HelplessLanes Feature = Format7
+	// RenewedAuditCopies has nodes offer each other their newest entries of the audit log again when one of them goes.
+	RenewedAuditCopies Feature = Format7
 	// RowsAcrossEras keeps the catalog's notes of progress, retired names and a standby's tokens when an era begins.
 	RowsAcrossEras Feature = Format7
 )

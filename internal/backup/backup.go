@@ -29,6 +29,7 @@
 //	standbywrites.go  making the records those of a cut
 //	receipts.go       knowing the transactions from just before a table was restored
 //	standbykeys.go    making the API keys those of a cut
+//	revocations.go    waiting for a cut that lacks a revoked key
 //	standbylosses.go  finding out that the standby has lost writes
 //	replace.go        which tables a follower may drop
 //	switchover.go     demoting and promoting

@@ -53,6 +53,8 @@ func newTables(view *topology.View) *api.NewTables {
 // A follower's holds have an id of their own, so that a single run to the same place does not end them. A manifest's id is odd.
 func followerID(backup uint64) uint64 { return backup + 1 }
 
+func isFollowerID(id uint64) bool { return id%2 == 0 }
+
 func (b *Backup) holdID() uint64 {
 	if b.Follows {
 		return followerID(b.id)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 )
 
@@ -191,12 +192,16 @@ every key until you name it here. Revoke the others.`,
 // slowRevocation is far longer than a revocation takes while all nodes are up.
 const slowRevocation = 3 * time.Second
 
+// backupPatience is for two cuts of a backup that follows.
+const backupPatience = 10 * time.Second
+
 func revokeAPIKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Revoke an API key, also on connections that are open",
 		Long: `Succeeds once every node refuses the key. A node that is down or cut off may accept
 it until it hears from the catalog again, so the command then fails, and names it.
+It also waits up to ten seconds for each "backup --follow" to store the revocation, for a standby.
 
 The revocation is also recorded in revoked-keys/ in the --certs directory, so that it
 outlasts a restore of all the nodes' directories. If yours is not within the directory
@@ -214,8 +219,14 @@ that has ca.key, copy those records there.`,
 		slow := time.AfterFunc(slowRevocation, func() {
 			fmt.Fprintln(r.notes, "Waiting up to a minute for every node to confirm. `ledgerline status` shows which are down.")
 		})
-		defer slow.Stop()
-		return r.alter(ctx, revocationOf(args[0]), "Revoked API key %s.", args[0])
+		err := r.alter(ctx, revocationOf(args[0]), "Revoked API key %s.", args[0])
+		if slow.Stop(); err != nil {
+			return err
+		}
+		if err := backup.AwaitKeys(ctx, r.Client, backupPatience); err != nil {
+			fmt.Fprintf(r.notes, "Warning: revoke the key at any standby too, since it would work there: %v\n", err)
+		}
+		return nil
 	})
 }
 

@@ -138,6 +138,9 @@ func (l *leader) Serve(req *shard.Request) {
 	case l.awaitsCheck(req):
 		req.Fail(l.notChecked())
 		return
+	case l.askerMissesDemotion(req):
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the cluster has been demoted, and the node of an index shard has yet to hear of that"))
+		return
 	case l.reconciling.holds(req):
 		l.early = append(l.early, req)
 		return

@@ -40,6 +40,13 @@ func (l *leader) awaitsCheck(req *shard.Request) bool {
 	return false
 }
 
+// askerMissesDemotion reports whether an index shard would take the answer for a current one. Its node adds the lag of a
+// demotion by its own copy of the catalog, which is old if it has been cut off.
+func (l *leader) askerMissesDemotion(req *shard.Request) bool {
+	demoted := l.table.Standby != nil && l.table.Standby.Follower == 0
+	return demoted && req.CatalogVersion < l.table.Version && (req.GetRead() != nil || req.GetFetch() != nil)
+}
+
 func (l *leader) notChecked() *api.Error {
 	const text = "shard %d of this standby may have lost writes, by a power cut, a restore or a give-up, " +
 		"and serves again once `ledgerline restore --follow` has checked it"

@@ -52,6 +52,13 @@ func (r *Request) Bulk() bool {
 	return r.GetChanges() != nil || r.GetLoad() != nil || r.GetBulkWrite() != nil || r.GetScan().GetBulk()
 }
 
+// MakesCut reports whether a request is a backup's, for the changes since its last cut. Those are no more than the writes
+// that were taken, so to refuse it saves no work, and only puts a standby behind.
+func (r *Request) MakesCut() bool {
+	ask := r.GetChanges()
+	return ask.GetBackup() && ask.From.GetTimeUs() != 0 && ask.From.Snapshot == nil
+}
+
 // OnlyReads reports whether a request has no effect, and its one barrier comes first.
 // Its caller may then make the ReadIndex round itself, while the request is on its way.
 func (r *Request) OnlyReads() bool { return r.GetRead() != nil }

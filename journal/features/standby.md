@@ -131,4 +131,4 @@ its cut came before a wait for the folder, and not after. The restore was right 
 no run under faults ended with it. It is commit fa07abe9.
 
 **What stands in the way.** The aim of 2 s at 50,000 operations a second has still not been met, or tried beside a cluster that keeps up. It takes a machine on which both clusters have CPU to spare.
-Under overload the next step is to admit a cut's small reads ahead of writes, since their cost is bounded by the writes that were taken.
+A cut's reads are [now admitted ahead of writes](../bugs/bug-cuts-are-refused-with-the-writes.md), since their cost is bounded by the writes that were taken.

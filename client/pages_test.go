@@ -214,6 +214,32 @@ func TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan(t *testing.T
 	}
 }
 
+func TestACallerWhoMayNotScanCountsAfterARowFromACensusThatNeverBegan(t *testing.T) {
+	f, scans := newFake(t), 0
+	f.catalog.Format = version.Format7
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case req.Query == nil && scans == 0:
+			scans++
+			return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+		case req.Query == nil:
+			return &api.NativeReply{Error: api.Errorf(api.Error_FORBIDDEN, "no scans")}
+		case req.Query.Total:
+			return &api.NativeReply{Query: &api.QueryReply{Count: 300, StoppedEarly: true}}
+		case len(req.Query.After) > 0 && req.Query.Cursor == "":
+			return &api.NativeReply{Query: &api.QueryReply{Count: 500, Cursor: "further"}}
+		case req.Query.Cursor != "":
+			return &api.NativeReply{Query: &api.QueryReply{Count: 7}}
+		}
+		return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "the page has lost its place")}
+	}
+	row := record.Doc{}.With("id", record.Int(1))
+	count, err := f.dial(patient).Table("t").Index("x").Count(t.Context(), Query{Match: row, After: row})
+	if wantError(t, err, nil); count != 507 {
+		t.Errorf("it counts %d", count)
+	}
+}
+
 // The census of the table does not end in its first call, and an old node could not go on with it.
 func TestALongCountDuringAnUpgradeSaysThatItIsInexact(t *testing.T) {
 	f := newFake(t)

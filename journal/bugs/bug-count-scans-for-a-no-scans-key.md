@@ -13,8 +13,8 @@ It was worse than we had listed: a caller can make up that cursor, so the count 
 A tester got 403 for 3,000 rows, with a filter and a short timeout, or beside a paused node. Now that caller's count adds up the pages of an exact walk, in the Go client too.
 
 **That left a hole in the Go client,** which a second tester found. A first reading that took half of the timeout left no time to scan, so the call gave out the cursor of a census before any shard had refused it. The next call now walks the index from there.
-Our first form kept only an exact walk's cursor, so the tester was still refused for an index without sort fields. If `after` has narrowed the range, such a count is still `forbidden`.
+Our first form kept only an exact walk's cursor, so the tester was still refused for an index without sort fields. Nor did it keep `after`, which a census that has yet to begin now has in its cursor, from format 7.
 
 **Cost.** Such a count is `cursor_expired` if a row crosses its cursor. Counts of a local index, which read one partition, are not affected.
 
-**Tests.** `TestNarrowGrantsAndTheRecordOfExports`, `TestACallerWhoMayNotScanCountsByWalkingTheIndex` and `TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan` each failed before their fix.
+**Tests.** `TestNarrowGrantsAndTheRecordOfExports`, `TestACallerWhoMayNotScanCountsByWalkingTheIndex`, `TestACallerWhoMayNotScanWalksTheIndexFromACensusThatNeverBegan` and `TestACallerWhoMayNotScanCountsAfterARowFromACensusThatNeverBegan` each failed before their fix.

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/record"
@@ -13,8 +14,9 @@ import (
 //	format (1 byte) | length (2) | Lo | length (2) | Hi | the cursor in the table | checksum (4)
 //
 // It has the range because the first call may have narrowed that, by `after` or by a page's cursor. If the census ends a
-// walk, it has the second format, in which that page's cursor follows Hi, with its length.
-const censusFormat, walkCensusFormat = 2, 3
+// walk, it has the second format, in which that page's cursor follows Hi, with its length. So has one that has yet to
+// begin after some row, from data format 7 on. In that place it has afterMark, which no cursor begins with, and the row.
+const censusFormat, walkCensusFormat, afterMark = 2, 3, 0
 
 // CensusPlace is how far a query's census has come.
 type CensusPlace struct {
@@ -22,6 +24,8 @@ type CensusPlace struct {
 	InTable []byte
 	// Walk, unless empty, is the cursor of the page after which the census counts. If the walk is exact, no row may cross it until the census ends.
 	Walk string
+	// After, unless empty, is the query's `after`, for a caller who turns out to be unable to scan. It does not go with a Walk.
+	After []byte
 }
 
 // CensusPaths returns the paths of a record that RowsOf and Tally need.
@@ -60,6 +64,8 @@ func (p *Plan) CensusCursor(at CensusPlace) string {
 	b, parts := []byte{censusFormat}, [][]byte{p.Lo, p.Hi}
 	if at.Walk != "" {
 		b[0], parts = walkCensusFormat, append(parts, []byte(at.Walk))
+	} else if len(at.After) > 0 && len(at.After) < math.MaxUint16 {
+		b[0], parts = walkCensusFormat, append(parts, append([]byte{afterMark}, at.After...))
 	}
 	for _, part := range parts {
 		b = append(binary.BigEndian.AppendUint16(b, uint16(len(part))), part...)
@@ -86,6 +92,12 @@ func (p *Plan) ResumeCensus(text string) (CensusPlace, error) {
 		}
 		next := 2 + int(binary.BigEndian.Uint16(b))
 		*part, b = b[2:next], b[next:]
+	}
+	if len(walk) > 0 && walk[0] == afterMark {
+		if record.Check(walk[1:]) != nil {
+			return CensusPlace{}, damagedCursor()
+		}
+		return CensusPlace{InTable: b, After: walk[1:]}, nil
 	}
 	return CensusPlace{InTable: b, Walk: string(walk)}, nil
 }

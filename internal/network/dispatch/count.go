@@ -176,7 +176,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	})
 	if isForbidden(err) && resumed && len(at.InTable) == 0 {
 		// The call that gave out this cursor had no time left to learn that its caller may not scan.
-		if query.Cursor = at.Walk; beginsAlike(x, query, p) {
+		if query.Cursor, query.After = at.Walk, at.After; beginsAlike(x, query, p) {
 			return d.countPages(b, query)
 		}
 	}
@@ -189,7 +189,13 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	reply := &api.QueryReply{StoppedEarly: !ended, LagMs: lagMs}
 	p.SetTally(reply, total)
 	if !ended {
-		reply.Cursor = p.CensusCursor(schema.CensusPlace{InTable: cursor, Walk: at.Walk})
+		next := schema.CensusPlace{InTable: cursor, Walk: at.Walk}
+		if len(cursor) == 0 && version.Has(p.Format, version.LastingCursors) {
+			if next.After = at.After; !resumed {
+				next.After = req.After
+			}
+		}
+		reply.Cursor = p.CensusCursor(next)
 	}
 	return reply, nil
 }

@@ -37,6 +37,9 @@ outlives this command. Run again on the same directory, it resumes, on the same 
 			fmt.Fprintf(out, "%d nodes serve after %s. Ctrl-C stops them.\n", len(nodes), time.Since(began).Round(10*time.Millisecond))
 			fmt.Fprintf(out, "  gRPC   %s\n  HTTP   %s\n", nodes[0].GRPC, cluster.URL(nodes[0]))
 			fmt.Fprintf(out, "  nodes  %s\n  logs   %s\n", filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"))
+			if cfg.TLS {
+				fmt.Fprintf(out, "  certs  %s (give commands --certs, or set %s)\n", cluster.CertsDir(), certsVariable)
+			}
 			<-cmd.Context().Done()
 			return nil
 		},

@@ -169,6 +169,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [A standby fell behind an overloaded cluster, since cuts were refused with the writes](bug-cuts-are-refused-with-the-writes.md)
+- [An index that had missed a demotion answered a login without its lag](bug-cut-off-index-misses-a-demotion.md)
 - [An older manifest that was put back passed for the latest](bug-older-manifest-passes.md)
 - [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
 - [A retry counted twice after a promotion, beside one fast clock](bug-retry-from-a-fast-clock-after-a-promotion.md)
@@ -314,6 +316,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## DynamoDB's protocol
 
+- [A restarted node's wrong clock swallowed a token, or denied a write that was made](bug-one-clock-swallows-a-token.md)
 - [A Query's open range ran on into other kinds of value](bug-open-range-crosses-kinds.md)
 - [A token's holder failed every transaction of a table with short keys](bug-token-holder-breaks-short-keys.md)
 - [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
@@ -657,6 +660,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Credentials and the audit log
 
+- [Tries at revocations that do not arrive, and at older secrets (open)](tries-at-revocations-and-old-secrets.md)
+- [The audit log lost exports, copies and the sources of a flood](bug-audit-log-loses-entries.md)
 - [A table's admin passed for the standby's follower](bug-table-admin-passes-for-the-follower.md)
 - [A key for the status saw records' keys](bug-status-key-sees-keys-in-a-failure.md)
 - [A key without feeds read every change by a scan](bug-scan-follows-without-the-right-to-feeds.md)

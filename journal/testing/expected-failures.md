@@ -35,7 +35,9 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
-| A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother` | API keys and admins' certificates |
+| A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother`, `TestANodeThatIsCutOffRefusesARevokedKey` | Admins' certificates |
+| A revoked key comes back | `TestARevocationIsInTheBackupWhenItsCommandEndsOrElseThatSaysSo` | Block-exact snapshots |
+| An older key's secret | `TestAnAccessKeyIDAndADiskGiveNoSecret` | |
 | A node's certificate forges writes | `TestANodesCertificateAloneMakesNoWrite`* | |
 | It only counts a flood's refusals | `TestEveryRefusalOfAFloodIsRecorded`* | |
 | A hundred busy keys | `TestALargeUpdateHasRoomAtItsFirstTryBesideAHundredKeysThatBorrow`* | The refusal of a small call |

@@ -134,6 +134,13 @@ func TestEveryFormatResumesBetweenRecords(t *testing.T) {
 	}
 }
 
+func TestADumpInSQLIsNamedAsSuch(t *testing.T) {
+	_, _, err := new(table).load(t.Context(), "--\n-- PostgreSQL database dump\n--\n\nSET statement_timeout = 0;\n", Position{})
+	if err == nil || !strings.Contains(err.Error(), "looks like SQL") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestAnInputOfAnotherFormatGetsOneMessage(t *testing.T) {
 	_, refused, err := new(table).load(t.Context(), "id,a\n"+strings.Repeat("1,x\n", 10_000), Position{})
 	if len(refused) > 0 || err == nil || !strings.Contains(err.Error(), "if the input is CSV, add --format csv") {

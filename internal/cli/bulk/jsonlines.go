@@ -120,6 +120,8 @@ func (j *jsonLines) malformed(why error) error {
 		hint = "; the input is no UTF-8 text, so unpack it or save it as UTF-8"
 	case bytes.Contains(line, []byte("}\r{")):
 		hint = "; its lines end in CR alone, so save it with LF or CRLF"
+	case bytes.HasPrefix(line, []byte("--")), bytes.HasPrefix(line, []byte("/*")):
+		hint = "; it looks like SQL, which import does not read, so write the table's rows with COPY or SELECT INTO OUTFILE"
 	case !bytes.ContainsAny(line, "{}[]") && bytes.ContainsAny(line, ",;\t"):
 		hint = "; if the input is CSV, add --format csv"
 	}

@@ -1,7 +1,7 @@
 /** More calls at once than a node is sent. */
 
 import assert from "node:assert/strict";
-import type { ServerResponse } from "node:http";
+import http, { type ServerResponse } from "node:http";
 import { test } from "node:test";
 import * as ll from "ledgerline";
 import { node } from "./nodes.js";
@@ -23,6 +23,27 @@ test("no call stays in line for a node that the client has turned from", async (
   );
   const results = await gets(new ll.Client(await Promise.all(nodes), { timeoutMs: 180_000 }), 600);
   assert.deepEqual([results.filter(({ status }) => status === "rejected"), held.length], [[], 128]);
+});
+
+test("no call stays in line for a frozen node, whose connections remain open", async (t) => {
+  const requests = t.mock.method(http, "request").mock;
+  let frozen: number | undefined;
+  let lost = 0;
+  // Mocked timers do not reach a socket's. So once the node has all that it may get, those that the client has set run out.
+  const passTime = (port: number | undefined) => {
+    for (const { result } of requests.calls) {
+      if (result?.socket?.timeout && result.socket.remotePort === port) result.socket.setTimeout(1);
+    }
+  };
+  const nodes = [0, 1].map((i) =>
+    node(t, (_, response) => {
+      if ((frozen ??= i) !== i || ++lost > 128) return row; // One too many fails the test, which need not wait.
+      if (lost === 128) passTime(response.socket?.localPort);
+      return undefined;
+    }),
+  );
+  const results = await gets(new ll.Client(await Promise.all(nodes), { timeoutMs: 180_000 }), 600);
+  assert.deepEqual([results.filter(({ status }) => status === "rejected"), lost], [[], 128]);
 });
 
 test("a healthy node serves a line that is longer than the timeout", async (t) => {

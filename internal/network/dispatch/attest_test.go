@@ -28,11 +28,14 @@ type attestingShard struct {
 
 const attestedShard = 5
 
-func newAttestingShard(t *testing.T) *attestingShard {
+func newAttestingShard(t *testing.T, prepare ...func(*Dispatcher)) *attestingShard {
 	s := &attestingShard{Dispatcher: New(Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}})}
 	t.Cleanup(s.Close)
+	for _, step := range prepare {
+		step(s.Dispatcher)
+	}
 	delta := &api.Delta{Version: 1, Format: version.Format6, Shards: []*api.Shard{{Id: attestedShard, PreferredLeader: 1}}}
 	for id := api.NodeID(1); id <= 3; id++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

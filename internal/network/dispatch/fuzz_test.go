@@ -3,9 +3,12 @@ package dispatch
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io"
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -26,16 +29,22 @@ func FuzzReply(f *testing.F) {
 		f.Add(message[:len(message)-1])
 		f.Add(slices.Concat(message, message))
 	}
+	// Protobuf's other library judges these otherwise: text that is no UTF-8, a field of the wrong kind,
+	// a number out of range, and a version that overruns its field.
+	record := []byte{0x0a, 1, 7}
+	for _, odd := range [][]byte{{0x1a, 1, 0xff}, {0x18, 1}, {0x80, 0x80, 0x80, 0x80, 0x10, 1}, {0x12, 1, 0x81, 1}} {
+		f.Add(protowire.AppendBytes(protowire.AppendTag(nil, queryField, protowire.BytesType), slices.Concat(record, odd, record)))
+	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		want := &api.NativeReply{}
 		sound := want.UnmarshalVTUnsafe(message) == nil
-		// The libraries differ on such as a field's number that is out of range. Either outcome will do then, but no panic.
-		disputed := sound != (proto.Unmarshal(message, &api.NativeReply{}) == nil)
 		hasProviso, hasAttestation := want.Proviso != nil, want.Attestation != nil
 		want.Proviso, want.Attestation = nil, nil
 		for _, lent := range []*loan{nil, {}} {
 			got, err := decodeReply(message, lent)
-			if disputed {
+			// The generated code lets the last of a page's versions run past the end of its field. The other library does not.
+			overruns := errors.Is(err, io.ErrUnexpectedEOF) && proto.Unmarshal(message, &api.NativeReply{}) != nil
+			if sound && (overruns || err == nil && !splits(message, true)) {
 				continue
 			}
 			if !sound && err == nil && got.proviso == nil && got.attestation == nil || sound && (err != nil || !got.reply.EqualVT(want)) {
@@ -55,6 +64,24 @@ func FuzzReply(f *testing.F) {
 			}
 		}
 	})
+}
+
+// splits reports whether a reply and its page can be parted into fields. The generated code also takes some that cannot,
+// by cutting a number to 32 or 64 bits. No encoder writes those, and decodeReply may misplace what follows such a number.
+func splits(message []byte, isReply bool) bool {
+	for len(message) > 0 {
+		number, kind, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return false
+		}
+		if _, _, tag := protowire.ConsumeTag(message); isReply && number == queryField && kind == protowire.BytesType {
+			if page, _ := protowire.ConsumeBytes(message[tag:]); !splits(page, false) {
+				return false
+			}
+		}
+		message = message[size:]
+	}
+	return true
 }
 
 // FuzzScanCursor holds that a cursor is refused, or else is just what a scan would have returned.

@@ -1,0 +1,14 @@
+# A node and its adopted copy that start together can both exit (open)
+
+**Who found it.** The outside check's plan `twin`, at e3f7414d. Both processes stood by, started again within a millisecond of each other, and the copy exited with 1.
+
+**How it showed.** We stopped one node of three, copied and adopted its directory, and ran the copy for 2 s, so that the peers knew both addresses. Then we started both at once, ten times.
+Four times the copy exited, four times the original, and **twice both**, each saying that its directory "is a copy of the one that the node at" the other's address is serving. Never did both run.
+The node is then away until something starts it again. It is one node of its shards, and we saw no sign of more harm, but wrote nothing meanwhile.
+
+**Cause.** A process answers `Discover` as soon as its port is open, and `refuseCopy` takes any such answer for a process that serves. So two that are both still starting refuse each other.
+By reading, standing by leads there: [its tie-break](bug-node-and-copy-both-give-way.md) needs one of the two to know that it is the copy. After `adopt` neither does, so both start again at their first look. We did not stage that part.
+
+**Fix.** None was tried. A process could say whether it serves yet. Of two that do not, the one with the lower run would go on, and the other look again.
+
+**Test.** `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` is its expected failure.

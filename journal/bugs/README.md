@@ -23,6 +23,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Transactions
 
+- [Large transactions collapsed the cluster (partly open)](bug-large-transactions-collapse.md)
 - [Transactions on busy records collapsed, or timed out in place of being refused](bug-transactions-on-busy-records-collapse.md)
 - [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
 - [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)
@@ -458,6 +459,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A start script began a second cluster while its volumes were missing](bug-init-in-a-start-script.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
+- [A node and its adopted copy that start together can both exit](bug-twins-start-together.md)
 - [`init` began a second cluster while the first was calling another founder](bug-init-while-another-founder-is-called.md)
 - [Copies that were started by mistake turned their originals into copies](bug-mistaken-copy-disowns-its-original.md)
 - [A backup of the same run was mixed with later files, and adopted](bug-backup-of-the-same-run-is-mixed.md)
@@ -509,6 +511,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
 - [A rotation of `*.log` on all machines stopped the cluster for good](bug-emptied-logs.md)
 - [Obsolete tables could pile up until the disk was full](bug-obsolete-tables-pile-up.md)
+- [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
 - [A copy that was started twice shut out its paused original](bug-copy-started-twice.md)

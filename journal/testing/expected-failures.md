@@ -28,7 +28,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
 | Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |
 | A jump that looks like a correction, or that the catalog has missed | `TestAJumpThatIsNeverSetRightLooksLikeACorrection`, `TestAJumpThatIsOverBeforeTheCatalogReturnsIsKept` | A jump with a long power cut |
-| Paging by `after`; fast uptimes | None | They cannot be told from correct runs. |
+| Paging by `after` | `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt` | A repeated row; DynamoDB's keys |
+| Fast uptimes | None | They cannot be told from correct runs. |
 
 ## Security
 
@@ -46,6 +47,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands. A reboot during a move. |
 | A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
+| A node and its adopted copy start together | `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` | That standing by leads there |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |

@@ -56,10 +56,19 @@ const (
 	ample = 1.25
 	// Between ticks, no more than so many times the quota may queue for the lane.
 	writesQueued, lookupsQueued = 1, 4
+	// A quota takes most of a second to set in, and a surge brings seconds of work meanwhile. Working that off makes the lane miss heartbeats
+	// and leases, after which each request costs more. So in a surge no more than so many times what it has carried in a tick may be open.
+	surgeWritesOpen, surgeLookupsOpen = 5, 10
+	// The quota is not cut below this part of what the lane answers. A delay is then the doing of requests that it has already taken.
+	leastOfAnswered = 0.5
 
 	// So few clients are never refused, however slow the lane: they are not the
 	// cause, and turning them away would not help. For lookups it is lookupsQueued times as many.
 	fewOpen = 64
+
+	// A transaction with more parts than this is large. Even a few of those make more work than their rounds have time for, and
+	// are then made again. So a lane that has had a queue within queuedTicks takes none while it has maxParts of theirs open.
+	smallParts, maxParts, queuedTicks = 4, 256, 10
 
 	// Beyond this all but light accounts are refused. One account can reach it by itself.
 	maxBacklog = 1 << 15
@@ -97,6 +106,11 @@ type Controller struct {
 	lookups, writes demand
 	open            atomic.Int32 // clients' requests that are not yet answered
 	drawn           atomic.Uint64
+	// parts counts those of the large transactions among them. sinceQueue counts the ticks since work last waited for shedAfter.
+	parts, sinceQueue atomic.Int32
+	// done counts the answers since the last tick, and answered is how many a tick has lately had.
+	done     atomic.Int32
+	answered float64
 	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
 	bearing atomic.Bool
 	// swamped is what Helpless reports.
@@ -106,6 +120,7 @@ type Controller struct {
 // New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
 func New(shedAfter time.Duration, seed uint64) *Controller {
 	c := &Controller{shedAfter: shedAfter, leastShedAfter: shedAfter, seed: seed, quota: math.Inf(1)}
+	c.sinceQueue.Store(queuedTicks)
 	c.Tick(0, 0)
 	return c
 }
@@ -115,6 +130,7 @@ type demand struct {
 	arrived atomic.Int32 // since the last tick
 	refused atomic.Int32 // the share that is to be
 	backlog atomic.Int32 // of the lane, at which all are
+	open    atomic.Int32 // requests of either kind, at which all are
 	offered float64      // in a tick, lately
 }
 
@@ -182,8 +198,12 @@ func (c *Controller) Delay(average, standing time.Duration) time.Duration {
 func (c *Controller) Tick(now, delay time.Duration) {
 	ticks := max(float64(now-c.tickedAt)/float64(shard.TickInterval), 0.5)
 	c.tickedAt = now
+	if c.sinceQueue.Store(min(c.sinceQueue.Load()+1, queuedTicks)); delay >= c.shedAfter {
+		c.sinceQueue.Store(0)
+	}
 	c.lookups.measure(ticks)
 	c.writes.measure(ticks)
+	c.answered += (float64(c.done.Swap(0))/ticks - c.answered) / 4
 	offered, target := c.lookups.offered+c.writes.offered, c.shedAfter*leeway
 	if c.lookups.offered >= 1 && !c.peers.Missing {
 		target = c.shedAfter / leeway
@@ -227,6 +247,17 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, leastCarried))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
+	c.boundSurge(delay >= c.shedAfter/leeway && !c.familiar(offered) && now >= c.burstUntil)
+}
+
+// boundSurge takes whether the lane is behind under more than it has lately carried.
+func (c *Controller) boundSurge(surge bool) {
+	each := math.Inf(1)
+	if surge {
+		each = max(c.carried, leastCarried)
+	}
+	c.writes.open.Store(int32(min(surgeWritesOpen*each, math.MaxInt32)))
+	c.lookups.open.Store(int32(min(surgeLookupsOpen*each, math.MaxInt32)))
 }
 
 // steer moves the quota towards that at which the delay is the target.
@@ -237,7 +268,8 @@ func (c *Controller) steer(delay, target time.Duration, offered, ticks float64) 
 			c.quota = min(c.quota, c.lookups.offered)
 		}
 		if float64(delay) > draining*float64(c.lastDelay) {
-			c.quota *= math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+			less := c.quota * math.Pow(1-cut*min(float64(delay)/float64(target), maxCuts), ticks)
+			c.quota = max(less, min(c.quota, leastOfAnswered*c.answered))
 		}
 		return
 	}
@@ -281,6 +313,8 @@ func (c *Controller) Load() sched.Load {
 // Arrival is a client's request, and the queues that it meets.
 type Arrival struct {
 	Write bool
+	// Parts is 0 unless it is a transaction or a transactional get.
+	Parts int
 	// Backlog is the work that waits for the lane, and LogBacklog the bytes that wait for the disk.
 	Backlog, LogBacklog int
 	// EngineBehind is the share of writes, from 0 to 1, that the engine wants refused. It is 0 for a lookup.
@@ -304,12 +338,24 @@ func (c *Controller) Admit(a Arrival) (admitted bool, refusal Refusal) {
 			return false, Refusal{why, chance}
 		}
 	}
-	c.open.Add(1)
+	if c.open.Add(1); a.Parts > smallParts {
+		c.parts.Add(int32(a.Parts))
+	}
 	return true, Refusal{}
 }
 
 // Done says that a request which was admitted has been answered.
-func (c *Controller) Done() { c.open.Add(-1) }
+func (c *Controller) Done() {
+	c.open.Add(-1)
+	c.done.Add(1)
+}
+
+// DoneWithParts is Done for a request that may have had Parts.
+func (c *Controller) DoneWithParts(parts int) {
+	if c.Done(); parts > smallParts {
+		c.parts.Add(-int32(parts))
+	}
+}
 
 // Open returns how many requests are admitted and not yet answered.
 func (c *Controller) Open() int { return int(c.open.Load()) }
@@ -321,7 +367,7 @@ func (c *Controller) refusedShare(a Arrival) (int, cause.Shortage) {
 	}
 	kind.arrived.Add(1)
 	forEngine := int(a.EngineBehind * whole)
-	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load())
+	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load()) || c.Open() > int(kind.open.Load())
 	switch {
 	case a.Backlog > fullBacklog, a.Backlog > maxBacklog && !a.Light():
 		return whole, cause.LaneQueue
@@ -329,6 +375,8 @@ func (c *Controller) refusedShare(a Arrival) (int, cause.Shortage) {
 		return whole, cause.LogBacklog
 	case a.EngineBehind >= 1:
 		return whole, cause.EngineBehind
+	case a.Parts > smallParts && c.parts.Load() >= maxParts && c.sinceQueue.Load() < queuedTicks && !a.Light():
+		return whole, cause.LaneBusy
 	case c.Open() <= few, share == 0 && !queued, a.Light():
 		return 0, cause.LaneBusy
 	case queued:

@@ -462,6 +462,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A start script began a second cluster while its volumes were missing](bug-init-in-a-start-script.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
+- [A node and its adopted copy that start together can both exit](bug-twins-start-together.md)
 - [`init` began a second cluster while the first was calling another founder](bug-init-while-another-founder-is-called.md)
 - [Copies that were started by mistake turned their originals into copies](bug-mistaken-copy-disowns-its-original.md)
 - [A backup of the same run was mixed with later files, and adopted](bug-backup-of-the-same-run-is-mixed.md)

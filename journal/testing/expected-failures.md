@@ -49,6 +49,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands. A reboot during a move. |
 | A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
+| A node and its adopted copy start together | `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` | That standing by leads there |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |

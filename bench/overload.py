@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Offers three small nodes several times what they can answer, for each kind of call, by the Go client and by HTTP.
 
-    bench/overload.py ./ledgerline [NODES_PROGRAM]
+    bench/overload.py ./ledgerline [CASE...]    # such as login, or order/http
 
 Each case has 16 CPUs, of which the nodes share three, and as many cases run at once as there is room for. The capacity
 is the most that was answered at either of two rates around it. A line gives that, how many times it the flood was, the
@@ -63,7 +63,6 @@ def main() -> None:
     free: queue.Queue[list[int]] = queue.Queue()
     for first in range(0, len(cpus) - CPUS + 1, CPUS):
         free.put(cpus[first : first + CPUS])
-    program = [f"--binary={path}" for path in sys.argv[2:3]]
 
     def in_turn(case: tuple[str, str, int, list[str]]) -> str:
         mine = free.get()
@@ -72,10 +71,12 @@ def main() -> None:
         finally:
             free.put(mine)
 
-    cases = [(name, mix, guess, program) for name, mix, guess, _ in KINDS]
-    cases += [(f"{name}/http", mix, guess, [*program, "--http"]) for name, mix, _, guess in KINDS]
+    cases: list[tuple[str, str, int, list[str]]] = [(name, mix, guess, []) for name, mix, guess, _ in KINDS]
+    cases += [(f"{name}/http", mix, guess, ["--http"]) for name, mix, _, guess in KINDS]
+    if unknown := set(sys.argv[2:]) - {case[0] for case in cases}:
+        sys.exit(f"there is no case {min(unknown)}")
     with ThreadPoolExecutor(free.qsize()) as pool:
-        for line in pool.map(in_turn, cases):
+        for line in pool.map(in_turn, [case for case in cases if case[0] in sys.argv[2:] or not sys.argv[2:]]):
             print(line, flush=True)
 
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -137,13 +138,11 @@ const pacedForACopy = "can be copied"
 // It repeats after no other refusal, and all its tries together get only the time of one.
 func (c *client) writePaced(req *api.WriteRequest, deadline time.Duration, done func()) {
 	c.write(req, func(*api.WriteReply) {
-		outrun := func(r *wire.Report) bool { return r.Shard == c.lastShard && len(r.CopiedTooSlowly) > 0 }
-		paced := c.snapshotChunkBytes == tinyChunks && strings.Contains(c.lastTry.Message, pacedForACopy) &&
-			slices.ContainsFunc(c.reports(), outrun)
-		if !paced || c.now > deadline {
+		if c.snapshotChunkBytes != tinyChunks || !strings.Contains(c.lastTry.Message, pacedForACopy) || c.now > deadline {
 			done()
 			return
 		}
+		c.demandOutrun(c.lastShard)
 		c.after(pollInterval, func() {
 			c.writePaced(req, deadline, func() {
 				if c.now > deadline {
@@ -187,5 +186,18 @@ func (m *machine) withoutSilenced(data []byte) []byte {
 	towards := func(other api.ShardID) bool { return m.silencedFor == nil || slices.Contains(m.silencedFor, other) }
 	return m.without(data, func(e *wire.Envelope) bool {
 		return e.ToShard == m.silenced && towards(e.FromShard) || e.FromShard == m.silenced && towards(e.ToShard)
+	})
+}
+
+// demandOutrun fails unless a shard's reports name a replica that is copied too slowly. They are made at ticks, so the next may be the first.
+func (w *world) demandOutrun(id api.ShardID) {
+	outrun := func(r *wire.Report) bool { return r.Shard == id && len(r.CopiedTooSlowly) > 0 }
+	if slices.ContainsFunc(w.reports(), outrun) {
+		return
+	}
+	w.after(shard.TickInterval, func() {
+		if !slices.ContainsFunc(w.reports(), outrun) {
+			w.fail("shard %d has refused a write for a slow copy, and reports none", id)
+		}
 	})
 }

@@ -41,10 +41,22 @@ func (r *Request) Writes() bool {
 	return r.GetWrite() != nil || r.GetTransact() != nil || r.GetBulkWrite() != nil
 }
 
+// Parts returns how many records a client's transaction or transactional get has, and 0 for any other request.
+func (r *Request) Parts() int {
+	return len(r.GetTransact().GetWrites()) + len(r.GetTransactGet().GetGets())
+}
+
 // Bulk reports whether a client's request is one that nobody waits for as they do for a lookup or a write. It is among the
 // first to be refused. Once taken it does not count as open, since it may wait for a change or for the lane's spare time.
 func (r *Request) Bulk() bool {
 	return r.GetChanges() != nil || r.GetLoad() != nil || r.GetBulkWrite() != nil || r.GetScan().GetBulk()
+}
+
+// MakesCut reports whether a request is a backup's, for the changes since its last cut. Those are no more than the writes
+// that were taken, so to refuse it saves no work, and only puts a standby behind.
+func (r *Request) MakesCut() bool {
+	ask := r.GetChanges()
+	return ask.GetBackup() && ask.From.GetTimeUs() != 0 && ask.From.Snapshot == nil
 }
 
 // OnlyReads reports whether a request has no effect, and its one barrier comes first.

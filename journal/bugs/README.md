@@ -23,6 +23,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Transactions
 
+- [Large transactions collapsed the cluster (partly open)](bug-large-transactions-collapse.md)
 - [Transactions on busy records collapsed, or timed out in place of being refused](bug-transactions-on-busy-records-collapse.md)
 - [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
 - [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)
@@ -41,6 +42,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [Each segment of a scan passed over the whole index](bug-segments-pass-over-the-whole-index.md)
 - [A crowd of counts collapsed the cluster, and it stayed down](bug-late-counts-scan-the-table.md)
 - [A filtered exact scan of long lists held its lane](bug-long-lists-hold-a-lane.md)
 - [Pages that waited for a locked record crowded out their table's others](bug-locked-record-closes-the-gate.md)
@@ -168,6 +170,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Backups and their restores
 
+- [A standby fell behind an overloaded cluster, since cuts were refused with the writes](bug-cuts-are-refused-with-the-writes.md)
+- [An index that had missed a demotion answered a login without its lag](bug-cut-off-index-misses-a-demotion.md)
 - [An older manifest that was put back passed for the latest](bug-older-manifest-passes.md)
 - [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
 - [A retry counted twice after a promotion, beside one fast clock](bug-retry-from-a-fast-clock-after-a-promotion.md)
@@ -313,6 +317,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## DynamoDB's protocol
 
+- [A restarted node's wrong clock swallowed a token, or denied a write that was made](bug-one-clock-swallows-a-token.md)
 - [A Query's open range ran on into other kinds of value](bug-open-range-crosses-kinds.md)
 - [A token's holder failed every transaction of a table with short keys](bug-token-holder-breaks-short-keys.md)
 - [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
@@ -371,6 +376,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Reboots, power cuts and planned stops
 
+- [A node that stopped waited for its compactions](bug-stop-waits-for-compactions.md)
 - [A power cut in a slow sync made a sound disk a copy](bug-slow-sync-made-a-copy.md)
 - [The guard against resumed snapshots stopped sound majorities](bug-challenges-waited-for-the-dead.md)
 - [Bug 31: two reboots in turn beside a dead node stopped shards](bug-31-reboots-in-turn.md)
@@ -458,6 +464,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A start script began a second cluster while its volumes were missing](bug-init-in-a-start-script.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
 - [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
+- [A node and its adopted copy that start together can both exit](bug-twins-start-together.md)
 - [`init` began a second cluster while the first was calling another founder](bug-init-while-another-founder-is-called.md)
 - [Copies that were started by mistake turned their originals into copies](bug-mistaken-copy-disowns-its-original.md)
 - [A backup of the same run was mixed with later files, and adopted](bug-backup-of-the-same-run-is-mixed.md)
@@ -656,6 +663,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Credentials and the audit log
 
+- [Tries at revocations that do not arrive, and at older secrets (open)](tries-at-revocations-and-old-secrets.md)
+- [The audit log lost exports, copies and the sources of a flood](bug-audit-log-loses-entries.md)
 - [A table's admin passed for the standby's follower](bug-table-admin-passes-for-the-follower.md)
 - [A key for the status saw records' keys](bug-status-key-sees-keys-in-a-failure.md)
 - [A key without feeds read every change by a scan](bug-scan-follows-without-the-right-to-feeds.md)
@@ -703,6 +712,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Tests, benchmarks and tools
 
+- [The benchmark went on sending by HTTP to a lost node](bug-bench-sends-to-a-lost-node.md)
 - [A scene of TestRaces took 167 s of its 180](bug-slow-scene-of-testraces.md)
 - [`./test.sh` failed on a fresh machine](bug-tests-need-spin.md)
 - [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)

@@ -35,7 +35,9 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
-| A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother` | API keys and admins' certificates |
+| A cut-off node accepts revoked credentials | `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother`, `TestANodeThatIsCutOffRefusesARevokedKey` | Admins' certificates |
+| A revoked key comes back | `TestARevocationIsInTheBackupWhenItsCommandEndsOrElseThatSaysSo` | Block-exact snapshots |
+| An older key's secret | `TestAnAccessKeyIDAndADiskGiveNoSecret` | |
 | A node's certificate forges writes | `TestANodesCertificateAloneMakesNoWrite`* | |
 | It only counts a flood's refusals | `TestEveryRefusalOfAFloodIsRecorded`* | |
 | A hundred busy keys | `TestALargeUpdateHasRoomAtItsFirstTryBesideAHundredKeysThatBorrow`* | The refusal of a small call |
@@ -47,6 +49,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands. A reboot during a move. |
 | A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
+| A node and its adopted copy start together | `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` | That standing by leads there |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |

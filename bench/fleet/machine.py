@@ -90,8 +90,9 @@ class Machine:
                     "--advertise", f"{host}:{port}", "--advertise-http", f"{host}:{port + 1}", *flags)
         if not self.pid("echo"):
             self.background("echo", o.program, "bench", "echo", "--listen", f"{o.listen}:{ECHO_PORT}")
-        if not self.pid("samples"):
-            self.background("samples", sys.executable, *sys.argv[:sys.argv.index("start")], "sample")
+        if not self.pid("timeline"):
+            pages = [f"--metrics=http://{host}:{port + 1}/metrics" for _, port in self.nodes()]
+            self.background("timeline", sys.executable, Path(__file__).parents[1] / "timeline.py", "record", *pages)
         for name, port in self.nodes():
             while self.pid(name) or time.time() < began + 1:
                 try:
@@ -125,19 +126,6 @@ class Machine:
                     os.kill(pid, what)
                 time.sleep(period * share / 100)
 
-    def sample(self):
-        """Prints each second: the time, the machine's ticks as in /proc/stat, and the nodes' ticks and bytes written."""
-        while True:
-            time.sleep(1 - time.time() % 1)
-            ticks = written = 0
-            for pid in filter(None, (self.pid(node) for node, _ in self.nodes())):
-                try:
-                    ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15]))
-                    written += int(Path(f"/proc/{pid}/io").read_text().split()[3])
-                except OSError:
-                    pass  # It has just ended.
-            print(round(time.time()), *Path("/proc/stat").read_text().split()[1:9], ticks, written, flush=True)
-
     def inspect(self, name, seconds="0"):
         """Keeps the nodes' metrics, and perhaps a CPU profile of some seconds."""
         for node, port in self.nodes():
@@ -146,17 +134,17 @@ class Machine:
                 (self.logs / f"{name}-{node}.pprof").write_bytes(self.page(port, f"/debug/pprof/profile?seconds={seconds}", int(seconds) + 20))
 
     def health(self):
-        """Sums up the status. The top merchant is taken to be on its index's largest shard."""
+        """Sums up the status. The top merchant is on its index's largest shard, whose size is 0 for a moment after it changes leader."""
         status = self.status()
         names = {node["id"]: node["name"] for node in status.get("nodes", [])}
         shards = status.get("shards", [])
         print(f"at {time.time():.0f}: {sum(node['up'] for node in status.get('nodes', []))} of {len(names)} nodes are up,",
-              f"{sum(not s['leader'] for s in shards)} of {len(shards)} shards lack a leader, and",
+              f"{sum(not s.get('leader') for s in shards)} of {len(shards)} shards lack a leader, and",
               f"{sum(s['healthy_replicas'] < len(s['nodes']) for s in shards)} a replica;", json.dumps(status.get("traffic")))
         print(json.dumps(status.get("problems", [])[:3])[:600])
         if listings := [s for s in shards if s.get("index") == "open_by_merchant"]:
             top = max(listings, key=lambda s: s["bytes"])
-            print(f"the top merchant's shard {top['id']} is led by {names.get(top['leader'])}, among", *map(names.get, top["nodes"]))
+            print(f"the top merchant's shard {top['id']} is led by {names.get(top.get('leader'))}, among", *map(names.get, top["nodes"]))
 
     def bench(self, name, scenario, *flags):
         """Starts this generator's part of a scenario. Its log and its result get the name."""
@@ -191,7 +179,7 @@ class Machine:
         self.background(name, self.o.program, "bench", "merge", "--seconds", "--json", self.logs / f"{name}-all.json", *parts)
 
     def pack(self):
-        """Puts the logs, the samples and the joined results into one archive, in the place of the last."""
+        """Puts the logs, the timeline and the joined results into one archive, in the place of the last."""
         self.o.results.mkdir(parents=True, exist_ok=True)
         with tarfile.open(self.o.results / "logs.tar.xz", "w:xz", preset=2) as archive:
             for path in self.logs.iterdir():
@@ -201,7 +189,7 @@ class Machine:
 
 
 STEPS = [step.__name__ for step in (
-    Machine.init, Machine.start, Machine.send, Machine.starve, Machine.sample, Machine.inspect, Machine.health,
+    Machine.init, Machine.start, Machine.send, Machine.starve, Machine.inspect, Machine.health,
     Machine.bench, Machine.floor, Machine.wait, Machine.merge, Machine.pack)]
 
 if __name__ == "__main__":

@@ -99,7 +99,7 @@ check_python() {
   use_python
   ruff check .
   ruff format --check .
-  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests bench/*.py
+  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests bench/*.py bench/fleet/*.py
   tools/with-cluster python -m unittest discover clients/python/tests
 }
 

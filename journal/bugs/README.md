@@ -376,7 +376,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Reboots, power cuts and planned stops
 
-- [A node that stopped waited for its compactions](bug-stop-waits-for-compactions.md)
+- [A node waited for compactions as it stopped, and again as it started](bug-stop-waits-for-compactions.md)
 - [A power cut in a slow sync made a sound disk a copy](bug-slow-sync-made-a-copy.md)
 - [The guard against resumed snapshots stopped sound majorities](bug-challenges-waited-for-the-dead.md)
 - [Bug 31: two reboots in turn beside a dead node stopped shards](bug-31-reboots-in-turn.md)

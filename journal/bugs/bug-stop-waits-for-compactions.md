@@ -1,14 +1,17 @@
-# A node that stopped waited for its compactions
+# A node waited for compactions as it stopped, and again as it started
 
 **Found by** us, [on machines](../cluster/peak-on-a-billion.md#longer-cycles-and-commit-intervals). Two of 24 nodes with 12 GB took 14 and 28 s to restart, and wrote about 60 MB a second on one core meanwhile.
 
-**We suspected the start,** and a replay or a flush in it. Nothing there writes so much. It was the stop. We know that from the code and the tests below, since no profile of those two was kept.
-
 | Cause | Fix |
 |---|---|
-| Pebble's `Close` waits for the compactions that are under way. One of level 0 may have gigabytes to write, on one core. | Their next write fails as cancelled, and Pebble deletes what they have written. |
+| Pebble's `Open` begins a compaction if one is due, and later waits for all that run, before it looks for obsolete files. One of level 0 may have gigabytes to write, on one core. | Our scheduler grants none until the engine is open. |
+| Pebble's `Close` waits for those that are under way. | Their next write fails as cancelled, and Pebble deletes what they have written. |
 | The last flush had one writer, since a node that stops under load still counted its clients. It may have over 600 MB. | It hurries, on all cores, as [a node without clients does](../storage/sorted-tables.md). |
 
-**Tests.** `TestClosingDoesNotWaitForACompactionToEnd` and `TestTheLastFlushOfABusyNodeHasSeveralWriters` failed before. [The billion](../cluster/billion-again.md) has the times on machines.
+**We first found only the last two.** We had read `Open`, and seen no wait for a compaction, since that is within the scan for obsolete files. On [the billion](../cluster/billion-again.md#the-harder-questions) stops then took 0.6 s,
+but six starts of 74 took 15 to 46 s, and one had not ended after 145. The slowest of the six read and wrote 50 MB a second all along, as a compaction does.
+Our fix of the stop had even made that more likely, for an abandoned compaction is due at the next start, as one is after a crash.
 
-**Cost.** The next start does that compaction again, as it does after a crash. A flush that had begun before the stop still ends on its one core.
+**Tests.** `TestOpeningDoesNotWaitForACompactionThatIsDue`, `TestClosingDoesNotWaitForACompactionToEnd` and `TestTheLastFlushOfABusyNodeHasSeveralWriters` failed before. The start has not been timed on machines since.
+
+**Cost.** The compaction is done again, beside the node's first requests. A flush that had begun before the stop still ends on its one core.

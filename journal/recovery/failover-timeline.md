@@ -86,4 +86,4 @@ It is also one more mechanism, and delays writes at every false alarm. So no tim
 - **The first fetches** cost about 40 µs each, of which about a fifth is the scan of a change log. They could go in one call for each node. Not built.
 - **A node that turns slow** costs more than one that dies: the slowest lookup took 179 to 389 ms. In one run the new index leaders waited for 690 ms, while the sick node won five elections. We did not trace why.
 - **Three nodes miss the goal for the slowest lookup,** at 130 to 171 ms. Nine meet it after a kill, and are at it after a freeze.
-- `bench failover --http` goes on sending to the lost node, so its own figures say nothing. Those above are the surviving gateways'.
+- `bench failover --http` [then went on](../bugs/bug-bench-sends-to-a-lost-node.md) sending to the lost node, so its own figures said nothing. Those above are the surviving gateways'.

@@ -159,9 +159,9 @@ class Machine:
         """Sums up the status. The top merchant has its index's largest shard, but not just after an election."""
         status = self.status()
         names = {node["id"]: node["name"] for node in status.get("nodes", [])}
-        shards = status.get("shards", [])
+        shards, up = status.get("shards", []), sum(node["up"] for node in status.get("nodes", []))
         print(
-            f"at {time.time():.0f}: {sum(node['up'] for node in status.get('nodes', []))} of {len(names)} nodes are up,",
+            f"at {time.time():.0f}: {up} of {len(names)} nodes are up,",
             f"{sum(not s.get('leader') for s in shards)} of {len(shards)} shards lack a leader, and",
             f"{sum(s['healthy_replicas'] < len(s['nodes']) for s in shards)} a replica;",
             json.dumps(status.get("traffic")),

@@ -9,7 +9,7 @@
 | The last flush had one writer, since a node that stops under load still counted its clients. It may have over 600 MB. | It hurries, on all cores, as [a node without clients does](../storage/sorted-tables.md). |
 
 **We first found only the last two.** We had read `Open`, and seen no wait for a compaction, since that is within the scan for obsolete files. On [the billion](../cluster/billion-again.md#the-harder-questions) stops then took 0.6 s,
-but six starts of 74 took 15 to 46 s, and one had not ended after 145. The slowest of the six read and wrote 50 MB a second all along, as a compaction does.
+but six starts of 74 took 15 to 46 s, and one had not ended after 145. The slowest of the six read and wrote 50 MB a second while we watched, as a compaction does.
 Our fix of the stop had even made that more likely, for an abandoned compaction is due at the next start, as one is after a crash.
 
 **Tests.** `TestOpeningDoesNotWaitForACompactionThatIsDue`, `TestClosingDoesNotWaitForACompactionToEnd` and `TestTheLastFlushOfABusyNodeHasSeveralWriters` failed before. The start has not been timed on machines since.

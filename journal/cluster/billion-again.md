@@ -38,8 +38,8 @@ A machine has finished when it has written 98% of the phase's bytes. For the aud
 
 | Phase | Took | The limit | Half; 90%; last | Computing | Sending | On disk | Stolen | Waiting | For what, and why the last were last |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|---|
-| Load | 146 s | 26 s | 140; 145; 146 s | 25% | 7% | 3% | 15% | 51% | One replica fell so far behind that it was copied. |
-| Build `open_by_merchant` | 131 s | 8 s | 120; 128; 131 s | 25% | 6% | 2% | 16% | 50% | Not traced in this run |
+| Load | 146 s | 26 s | 140; 145; 146 s | 25% | 7% | 3% | 15% | 51% | Not traced. One replica fell so far behind that it was copied. |
+| Build `open_by_merchant` | 131 s | 8 s | 120; 128; 131 s | 25% | 6% | 2% | 16% | 50% | Not traced |
 | The mix before the death | | | | 19% | 14% | 2% | 23% | 41% | The network and the hosts |
 | The mix after it | | | | 21% | 15% | 2% | 21% | 41% | The same. Over the whole run an operation took 603 µs. |
 | A login, over the whole run | 10.1; 134 ms | 7.7; 89 ms | | | | | | | |
@@ -67,7 +67,7 @@ By the counts of calls, the first audit also read many pages twice, since they t
 | | Answer |
 |---|---|
 | A restart under load | Three stops took 0.5 to 0.6 s. Five starts took 2.9, 3.3, 3.6, 6.1 and **15 s.** [The slow starts waited for a compaction](../bugs/bug-stop-waits-for-compactions.md), which we mended only afterwards. |
-| One dead and one starved node | We froze one of the top merchant's three, and stopped another, which then led, for half of every 50 ms. In those 40 s, **364 of 8 million calls failed.** The new leader did not collapse. One generator was up to 6 s late, so the waits mean nothing. |
+| One dead and one starved node | We froze one of the top merchant's three, and stopped another, which then led, for half of every 50 ms. In those 40 s, **359 of 8 million calls failed.** The new leader did not collapse. One generator was up to 6 s late, so the waits mean nothing. |
 | The same, unasked | In the long run the dead leader's two partners were left, and one lost 50% to its host. For 11 s the index was behind, and 27,700 calls failed. It ended by itself. |
 | 667,000 a second for 20 s | About 550,000 were answered, and 5% failed. Lookups failed more than writes, 7.5% against 1.1%. One node was down. |
 | Service within 3 s of that | **Not answered.** The generators were up to 23 s late, and still sent 350,000 a second after the end. Failures fell from 25,000 a second to 3,400 within 2 s, and to none after 14. That takes twice the generators. |
@@ -78,7 +78,7 @@ The power cut killed the processes, and we emptied their directories in memory a
 ## The top merchant's pages collapse (open)
 
 Two spells had 92% of the long run's failures: the 11 s above, and the first 7 s, with 17,000. The next run began with a spell of **48 s,** with no fault, in which up to 3,000 calls failed each second. That is about all of that merchant's pages.
-Both runs began from idle, at the full rate. The leaders' hosts withheld a third or more.
+Both runs began from idle, at the full rate. The leaders' hosts withheld a quarter to a half.
 
 The leader's lane was full of lookups, which waited 4 s for their turn and then timed out. Its relays failed with it, and the shard also refused its sources' calls. Handing over did not end it: the next leader did the same.
 Its slowest calls took up to 9 ms of work each, where they usually take 30 µs.

@@ -12,3 +12,7 @@ To close a failed total's watches by a message would not help while the first bu
 **Cost.** A total goes through its value's entrants once more.
 
 **Test.** `TestAbandonedTotalsCostNoOtherTotalItsWatch` failed in both its cases.
+
+**Still open: a crowd.** Before this fix, a tester offered ten times the usual totals of a spread, busy value. The index fell 3 to 11 s behind, and in one run of five stayed so. The watches took 29% of a node's CPU, which this fix should remove.
+But totals are not shared, those of up to eight buckets pass no gate, and each that lacks leases waits at every source by itself (9%). Our one rerun could not carry even the usual load, on an overloaded machine,
+so nothing more was tried. `TestACrowdOnASpreadValuesKeptTotalAsksItsBucketsSeldom` is an expected failure.

@@ -11,7 +11,8 @@ Those kept the lanes busy, so the next totals were late too.
 |---|---|
 | One total at a time for each shard | One huge value would have all other long totals refused. |
 | Share identical totals | It helps only a crowd on one query, and a total needs all of its own time. |
-| **One at a time for each value, and four values at most** | Chosen. |
+| One at a time for each value, and four values at most | Built first. Beside one caller's large sum, a tester's counts of 1,500 rows of that value were refused 25 times of 36. |
+| **One at a time for each range; two turns for the first 16 rounds, and four for the rest** | Chosen. `TestAShortTotalWaitsForNoLongOnes` failed with the row above. |
 
 **Fix** (`index/query/turns.go`). A total that needs more than its first stretch waits for a turn, oldest first, and is `overloaded` after a quarter of its time. One that runs out of time is
 `overloaded` too if others have made most of the rounds during its turn, unless its own share took a second. A turn lapses while its checks take over 100 ms, so a locked record holds up no other total.
@@ -24,7 +25,7 @@ Those kept the lanes busy, so the next totals were late too.
 **A regression.** At first any other long total at the same instant counted as a crowd. A tester's sum with a timeout of 1 s was then refused 34 times of 34, beside a count that took 3% of the time.
 `TestATotalThatIsTooLargeForItsTimeSaysSoBesideAShortOne` failed with that rule.
 
-**Cost.** Two totals of one value no longer overlap their checks. A refused total has read one stretch in vain.
+**Cost.** Two like totals no longer overlap their checks. A refused total has read one stretch in vain, or up to 17 in a crowd of different ones.
 
 **What is left.** A total that is late only because other work fills its lane still leads to a census, and censuses take no turns.
 

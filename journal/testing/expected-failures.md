@@ -86,6 +86,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A marked row waits for its stalled shard | `TestTheMarkOfAWriteThatWasNeverProposedStopsNoPage` | The other cases beside a stalled shard |
 | A rebuild ends walks | `TestAMoveInAnotherIndexOfTheSameOrderEndsNoWalkAtARebuild` | |
+| A crowd on a kept total | `TestACrowdOnASpreadValuesKeptTotalAsksItsBucketsSeldom` | The lag that follows |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |
 | Billions of records are untried | None | No failure is known. |

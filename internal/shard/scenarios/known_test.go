@@ -234,3 +234,21 @@ func TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction(t *testing.T) {
 	r.cutsOver().Run(2 * time.Second)
 	xfail.Known(t, "an undecided transaction holds all writes of a shard at its cutover", s.put(other, `"n":2`).failsWithin(timeout))
 }
+
+// A crowd on a spread value's pages shares them, or waits at the gate.
+func TestACrowdOnASpreadValuesKeptTotalAsksItsBucketsSeldom(t *testing.T) {
+	s := begin(t)
+	s.openAllWorth(20, "2")
+	orders := s.ready(withTotals(fourShards()))
+	orders.spread(4).succeeds()
+	s.Run(time.Second)
+	asked := s.Hold(sent(func(r *wire.Request) bool { return r.GetBucket() != nil }))
+	for range 2000 {
+		orders.total()
+	}
+	var crowd error
+	if s.Run(moment); asked.Count() > 3000 {
+		crowd = fmt.Errorf("%d calls are under way", asked.Count())
+	}
+	xfail.Known(t, "the totals of a spread value are neither shared nor bounded", crowd)
+}

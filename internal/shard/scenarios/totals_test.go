@@ -369,3 +369,24 @@ func TestATotalThatIsTooLargeForItsTimeSaysSoBesideAShortOne(t *testing.T) {
 	orders.query(&api.QueryRequest{Count: true, Total: true, Match: doc(`"merchant":2`)}).totals(1500, "")
 	s.expect(large.succeeds().reply.GetQuery().StoppedEarly, "it has ended in time")
 }
+
+func TestAShortTotalWaitsForNoLongOnes(t *testing.T) {
+	s := begin(t)
+	for i := range 6000 {
+		s.open(fmt.Sprint(i), i).succeeds()
+	}
+	orders := s.ready(openOrders())
+	orders.shard().Busy = 20 * time.Millisecond
+	from := func(at int) *api.QueryRequest {
+		return &api.QueryRequest{Count: true, Total: true, Lower: &api.Bound{Fields: doc(`"at":%d`, at)}}
+	}
+	for at := range 4 {
+		sum := from(at)
+		sum.Sum = []string{"worth"} // It is read from the records, in many rounds.
+		orders.query(sum)
+	}
+	s.Run(1500 * time.Millisecond)
+	short := orders.query(from(4500))
+	s.Run(100 * time.Millisecond)
+	short.succeedsAtOnce().totals(1500, "")
+}

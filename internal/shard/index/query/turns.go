@@ -14,8 +14,8 @@ import (
 // So a total that needs more than its first stretch waits for a turn, oldest first, and is refused if it waits for long.
 
 const (
-	// So many totals have a turn at once, each of another value, so that a huge value does not hold up the others.
-	maxTurns = 4
+	// So many totals have a turn at once for their first rounds, and so many for all the rest. So huge ones do not hold up the others.
+	firstTurns, firstRounds, laterTurns = 2, 16, 4
 	// A total whose checks have taken so long is only waiting, as for a locked record, and keeps no other from its turn.
 	idleTurn = 100 * time.Millisecond
 	// A total waits for its turn for one part in so many of its time.
@@ -34,6 +34,8 @@ type turn struct {
 	since, activeAt time.Duration
 	// own counts its rounds since then. The shard's totals had made roundsBefore.
 	own, roundsBefore int
+	// later says that it has had its first rounds.
+	later bool
 }
 
 // inTurn calls resume, now or once the total has its turn.
@@ -41,9 +43,11 @@ func (sc *scan) inTurn(resume func()) {
 	t, now := &sc.total.turn, sc.server.env.Now()
 	if t.has {
 		t.activeAt, t.own = now, t.own+1
-		sc.server.roundsInTurn++
-		resume()
-		return
+		if sc.server.roundsInTurn++; t.later || t.own < firstRounds {
+			resume()
+			return
+		}
+		*t = turn{later: true}
 	}
 	t.resume, t.refuseAt = resume, now+(sc.req.Deadline-now)/waitingShare
 	sc.server.giveTurns()
@@ -53,26 +57,39 @@ func (sc *scan) inTurn(resume func()) {
 func (s *Server) giveTurns() {
 	s.dropEndedTotals()
 	now := s.env.Now()
-	var values [][]byte
+	var holders []*scan
+	var first, later int
+	hold := func(sc *scan) {
+		if holders = append(holders, sc); sc.total.turn.later {
+			later++
+		} else {
+			first++
+		}
+	}
 	for _, sc := range s.totals {
-		t := &sc.total.turn
-		if t.has && now-t.activeAt < idleTurn {
-			values = append(values, sc.plan.Value)
+		if t := &sc.total.turn; t.has && now-t.activeAt < idleTurn {
+			hold(sc)
 		}
 	}
 	for _, sc := range s.totals {
 		t := &sc.total.turn
-		switch {
+		switch hasRoom := t.later && later < laterTurns || !t.later && first < firstTurns; {
 		case t.resume == nil:
-		case len(values) < maxTurns && !slices.ContainsFunc(values, func(v []byte) bool { return bytes.Equal(v, sc.plan.Value) }):
+		case hasRoom && !slices.ContainsFunc(holders, sc.isLike):
 			s.env.After(0, t.resume)
 			t.resume, t.has, t.since, t.activeAt, t.roundsBefore = nil, true, now, now, s.roundsInTurn
-			values = append(values, sc.plan.Value)
+			hold(sc)
 		case now >= t.refuseAt:
 			s.env.After(0, sc.refuseTotal)
 			t.resume = nil
 		}
 	}
+}
+
+// isLike reports whether another total makes about the same work. Two such would end no sooner side by side.
+func (sc *scan) isLike(other *scan) bool {
+	a, b := sc.plan, other.plan
+	return bytes.Equal(a.Lo, b.Lo) && bytes.Equal(a.Hi, b.Hi) && a.Whole == b.Whole && a.Filtered() == b.Filtered()
 }
 
 // crowdedOut reports whether a total that has run out of time may have done so only because of others.

@@ -57,3 +57,5 @@ Someone who had not made these changes read them.
 that came in one run of 100, before the work on speed and after it. The test now ends such a rest, and keeps its counts. **It is looser in one way:** up to ten of its 100 queries may give up, where none could in its first half.
 The helper that asks three times had the same flaw, and now ends a rest between its tries. The cases in which an answer must not stand are thereby tried three times, and not once.
 A reviewer planted three bugs, and our first form missed a rest that begins although the answer has stood. The test now fails for that, and catches all three. The reviewer could not repeat the failure in 500 stalled runs.
+
+`FuzzReply`, the test of the late follower and TypeScript's line at a frozen node [have been tightened since](stand-ins.md#three-tests-that-had-become-looser).

@@ -17,7 +17,7 @@ An older node says nothing, and then all are asked as before. So it needs no dat
 | 128 segments | stopped after 100 s and 607 of CPU, with refusals | 14 s, and 69 |
 
 **Our first form** did this only for indexes that are never spread, which needs no field. That mended the audit, but left 64 segments of `open_by_merchant` as they were: a million entries had not been read after 100 s.
-The table has that form's figures. **Our second** read a page again if it took longer than it had looked back for moving rows, even if one shard had all of it. Only [the machines](../cluster/billion-again.md#the-audit) were slow enough to show that.
+The table has that form's figures. The last form read those entries in 1.6 s, and took 80 and 74 s of CPU for the table's two scans, on a busier machine. **Our second** read a page again if it took longer than it had looked back for moving rows, even if one shard had all of it. Only [the machines](../cluster/billion-again.md#the-audit) were slow enough to show that.
 
 **Tests.** `TestASegmentOfAnIndexAsksOnlyTheShardsThatMayHaveItsRows` and `TestAPageOfOneShardIsReadOnceHoweverFarItLags` failed before. `TestTheSegmentsOfAnIndexHaveEachRowOfASpreadValueOnce` fails if the shards keep quiet about their spreads.
 

@@ -37,7 +37,9 @@ export function given(options: object, more?: object): Body {
 /** Is given for the body of a write. */
 export function guarded(write: Guards & Identity, more?: object): Body & Identity {
   if (write.retry && !write.request_id) throw new TypeError("retry needs the request_id of the earlier try");
-  if (typeof write.if_version === "string") throw new Invalid("if_version is a string; give it as a bigint, as in BigInt(text)");
+  if (typeof write.if_version === "string") {
+    throw new Invalid("if_version is a string; give it as a bigint, as in BigInt(text)");
+  }
   if ("if_version" in write && !["bigint", "number"].includes(typeof write.if_version)) {
     throw new Invalid(
       `if_version is ${write.if_version}, which is no version. A row of an index has one only if it was queried ` +

@@ -42,6 +42,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Queries, scans and counts
 
+- [Each segment of a scan passed over the whole index](bug-segments-pass-over-the-whole-index.md)
 - [A crowd of counts collapsed the cluster, and it stayed down](bug-late-counts-scan-the-table.md)
 - [A filtered exact scan of long lists held its lane](bug-long-lists-hold-a-lane.md)
 - [Pages that waited for a locked record crowded out their table's others](bug-locked-record-closes-the-gate.md)
@@ -375,6 +376,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Reboots, power cuts and planned stops
 
+- [A node waited for compactions as it stopped, and again as it started](bug-stop-waits-for-compactions.md)
 - [A power cut in a slow sync made a sound disk a copy](bug-slow-sync-made-a-copy.md)
 - [The guard against resumed snapshots stopped sound majorities](bug-challenges-waited-for-the-dead.md)
 - [Bug 31: two reboots in turn beside a dead node stopped shards](bug-31-reboots-in-turn.md)
@@ -710,6 +712,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 
 ## Tests, benchmarks and tools
 
+- [The benchmark went on sending by HTTP to a lost node](bug-bench-sends-to-a-lost-node.md)
 - [A scene of TestRaces took 167 s of its 180](bug-slow-scene-of-testraces.md)
 - [`./test.sh` failed on a fresh machine](bug-tests-need-spin.md)
 - [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)

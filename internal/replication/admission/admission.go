@@ -216,6 +216,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	}
 	patient := c.bears(now, delay, offered) || now < c.burstUntil
 	c.bearing.Store(patient && c.overdue >= overloadTicks)
+	c.boundSurge(delay >= c.shedAfter/leeway && !c.familiar(offered) && now >= c.burstUntil)
 	shedsLookups := c.lookups.refused.Load() > 0
 	if c.familiar(offered) {
 		target = c.shedAfter * leeway
@@ -247,7 +248,6 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	c.quota = max(c.quota, min(c.lookups.offered, max(c.carried, leastCarried))/leastShare)
 	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
-	c.boundSurge(delay >= c.shedAfter/leeway && !c.familiar(offered) && now >= c.burstUntil)
 }
 
 // boundSurge takes whether the lane is behind under more than it has lately carried.

@@ -70,3 +70,15 @@ func TestTheQuotaOutlastsTheDrainingOfALongQueue(t *testing.T) {
 		t.Errorf("in the second after the queue, %d are answered in a tick, of a capacity of %d", served/20, s.capacity)
 	}
 }
+
+func TestRequestsThatWaitForOtherNodesKeepNoLookupFromAnIdleLane(t *testing.T) {
+	s := &server{Controller: New(DefaultShedAfter, 1)}
+	s.SetPeers(Peers{Helpless: true})
+	s.open.Store(2 * surgeLookupsOpen * leastCarried)
+	s.Tick(shard.TickInterval, 0)
+	for range 1000 {
+		if admitted, _ := s.Admit(Arrival{Light: func() bool { return false }}); !admitted {
+			t.Fatal("a lookup is refused")
+		}
+	}
+}

@@ -19,6 +19,9 @@ which a leader would keep from it too. A recovering replica now also heeds an an
 other's last entry. Holes end with frames, so that is no rare place. The next entry's term now stands in, since two entries of one term are of one leader. The schedules never drew this,
 because they keep only damage that some log can fill.
 
+A tester then found that this left out the likeliest such place: the lost entry ended a term, and the sound replica had led that. The next entry's record names the term before it, which a start now gives to
+the lost one (`TestAFormerLeaderLendsTheLastEntryOfItsTerm` failed before).
+
 **Model.** `restart.pml -DTAILS` lets any process but a leader take entries that continue its log, whatever its term. It holds, and breaks if they need not continue it.
 
 **Tests.** Both cases of `TestASoundReplicaTakesTheEntriesBeyondAHoleThatItCannotFill` failed before. With the fix put into e3f7414d, the seed passes.

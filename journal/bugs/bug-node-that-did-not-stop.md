@@ -16,6 +16,7 @@ lock again, and the node hung for good, also at SIGTERM. HTTP queries beside any
 **A hang now leaves a dump, and ends.** A stop that takes 55 s already did. But a node that hung with no signal stayed so for good, and its supervisor saw a live process. A goroutine now looks
 each second whether all lanes have had their ticks. After ten looks it logs all stacks. After thirty at which the disk had nothing to do, the process replaces itself, as it does for damage.
 It counts looks and not time, so a pause is no hang. A lane that waits for a hung disk is left alone: a start would only wait too, and storage that hangs for all nodes must not restart them all.
+Our first form still asked whether the last tick was a second old, so a tester's repeated pauses of 1.2 s made a working node dump, and once restart. It now asks whether a lane has ticked since the last look.
 The deadlock above held the loops, so this would have shown it. One in a handler off the loops, or during a start, still shows only at a stop.
 
 `TestANodeThatHangsSaysWhereAndStartsAgain` failed before. The two old hangs remain unexplained, for want of their dumps.

@@ -145,3 +145,53 @@ func TestAShardWithADamagedReplicaRejoinsUnaided(t *testing.T) {
 	}
 	xfail.Known(t, "a wait for a damaged replica", waitsAfter(true))
 }
+
+// The leader dies after an entry, and the others go on in a new term. One of them loses that entry, and the other comes back on an old disk.
+func TestAFormerLeaderLendsTheLastEntryOfItsTerm(t *testing.T) {
+	t.Parallel()
+	d := withSmallDisk(t, longLog, 1<<30)
+	unflushed, old := d.other.image(), d.small.image()
+	d.write(api.WriteRequest_PUT, 0, 1)
+	d.sleep(10 * time.Millisecond)
+	lost, former := d.lastEntryOn(d.other), d.leader
+	former.crash(false)
+	d.leader = d.other
+	d.write(api.WriteRequest_PUT, 1, 3)
+	d.sleep(2500 * time.Millisecond)
+	d.small.crash(true)
+	d.loseEntry(lost, unflushed)
+	d.small.disk, d.small.replaying = old, true
+	for _, m := range d.machines {
+		m.boot()
+	}
+	d.sleep(5 * time.Second)
+	if err := d.get(2); err != nil || d.other.process.host.Stats().Damage == 0 {
+		d.fail("a read gets %v, after %d finds of damage", err, d.other.process.host.Stats().Damage)
+	}
+}
+
+// The damaged disk is current, and gets its one lost entry back from the second machine. The third has just died.
+func TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode(t *testing.T) {
+	t.Parallel()
+	waitsAfter := func(damage bool) error {
+		d := withSmallDisk(t, longLog, 1<<30)
+		unflushed := d.leader.image()
+		d.write(api.WriteRequest_PUT, 0, 1)
+		lost := d.lastEntryOn(d.leader)
+		d.write(api.WriteRequest_PUT, 1, 3)
+		d.sleep(2500 * time.Millisecond)
+		d.small.crash(true)
+		if d.leader.crash(false); damage {
+			d.loseEntry(lost, unflushed)
+		}
+		d.leader.boot()
+		if d.sleep(5 * time.Second); d.leader.process.host.Stats().Damaged > 0 {
+			t.Fatal("the replica is not mended")
+		}
+		return d.get(0)
+	}
+	if err := waitsAfter(false); err != nil {
+		t.Fatalf("without damage: %v", err)
+	}
+	xfail.Known(t, "a mended replica waits for a dead node", waitsAfter(true))
+}

@@ -17,7 +17,7 @@ func (c *control) noteProgress() {
 	h, now := c.host, c.Now()
 	c.monitor.NoteReads(h.cfg.ReadsReturn(), now)
 	c.monitor.NoteEngineWrites(h.cfg.WritesReturn(), h.cfg.Behind() >= 1, now)
-	c.monitor.NoteLanes(!h.Stalled(), now)
+	c.monitor.NoteLanes(!slices.ContainsFunc(h.workers, (*worker).stalled), now)
 	full := false
 	for node := range c.monitor.Peers {
 		if h.cfg.LinkWait(node) > 0 {
@@ -39,8 +39,18 @@ func (c *control) excuseArrivals() {
 	}
 }
 
-// Stalled reports whether some lane has not had its tick for a second. Any goroutine may call it.
-func (h *Host) Stalled() bool { return slices.ContainsFunc(h.workers, (*worker).stalled) }
+// WatchLanes returns a function that reports whether some lane has had no tick since its last call. Any one goroutine may call that.
+// The clock would not do: just after a pause of the whole process, every lane's last tick is old.
+func (h *Host) WatchLanes() (stalled func() bool) {
+	seen := make([]int64, len(h.workers))
+	return func() (stalled bool) {
+		for i, w := range h.workers {
+			at := w.tickedAt.Load()
+			stalled, seen[i] = stalled || at == seen[i], at
+		}
+		return stalled
+	}
+}
 
 func (w *worker) stalled() bool {
 	return w.host.cfg.Clock.Now()-time.Duration(w.tickedAt.Load()) > hangsAfter

@@ -35,6 +35,10 @@ func (l *replayed) apply(r record, p position, encoded []byte) {
 	case kindEntry:
 		l.judgeSuspects(index-1, r.termBefore())
 		l.append(index, newSlot(term, p, encoded))
+		// A lost entry that ended a term gets that term, so that its leader can lend it. The same term may only mean that none was known.
+		if before := r.termBefore(); before < term && index-1 > l.base && l.slot(index-1).lost() {
+			l.slots[index-2-l.base].term = before
+		}
 	case kindHardState:
 		l.term, l.vote, l.commit = r.numbers[0], r.numbers[1], r.numbers[2]
 	case kindMeta:

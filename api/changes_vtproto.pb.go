@@ -317,6 +317,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.HeardMs = m.HeardMs
 	r.Owner = m.Owner
 	r.Standby = m.Standby.CloneVT()
+	r.Backup = m.Backup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -870,6 +871,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if !this.Standby.EqualVT(that.Standby) {
+		return false
+	}
+	if this.Backup != that.Backup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1894,6 +1898,12 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Backup))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.Standby != nil {
 		size, err := m.Standby.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2468,6 +2478,9 @@ func (m *Progress) SizeVT() (n int) {
 	if m.Standby != nil {
 		l = m.Standby.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Backup != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5129,6 +5142,16 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
+			}
+			m.Backup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Backup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,6 +55,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
 
@@ -103,7 +104,8 @@ type Backup struct {
 	id     uint64
 	clock  agreedClock
 	last   LastCut
-	// tables and newTables are as the catalog had them at the start of the round.
+	// format, tables and newTables are as the catalog had them at the start of the round.
+	format    uint32
 	tables    map[api.TableID]*table
 	newTables *api.NewTables
 	// stale says that a round has failed, so that what is in memory may not agree with the store.
@@ -192,7 +194,9 @@ func (b *Backup) cut(ctx context.Context) (err error) {
 		return err
 	}
 	progress := &api.Progress{Name: b.store.String(), ThroughMs: b.manifest.ThroughUs / 1000}
-	b.last = LastCut{b.manifest.Cluster, progress.ThroughMs}
+	if b.last = (LastCut{b.id, progress.ThroughMs}); version.Has(b.format, version.CheckedStandbys) {
+		progress.Backup = b.id
+	}
 	if err := b.client.NoteProgress(ctx, progress); err != nil {
 		b.Warn(fmt.Errorf("the cluster could not be told of the backup: %w", err))
 	}

@@ -94,7 +94,7 @@ func (b *Backup) followCatalog(ctx context.Context) (began bool, _ error) {
 		}
 		t.listed, tables[listed.Id], began = listed, t, began || t.FromUs == 0
 	}
-	b.tables, b.newTables = tables, newTables(view)
+	b.format, b.tables, b.newTables = view.Format, tables, newTables(view)
 	return began, nil
 }
 

@@ -15,7 +15,7 @@ import (
 
 // LastCut is what a cluster has been told of a place. It must be asked for before the manifest is read.
 type LastCut struct {
-	cluster   uint64
+	backup    uint64
 	throughMs int64
 }
 
@@ -31,11 +31,11 @@ func AskLastCut(ctx context.Context, status StatusFunc, s store.Store) (LastCut,
 	if at < 0 {
 		return LastCut{}, nil
 	}
-	return LastCut{reply.Cluster, reply.Progress[at].ThroughMs}, nil
+	return LastCut{reply.Progress[at].Backup, reply.Progress[at].ThroughMs}, nil
 }
 
-// Judges reports whether it is of a manifest's cluster.
-func (l LastCut) Judges(m *archive.Manifest) bool { return l.cluster == m.Cluster }
+// Judges reports whether it is of a manifest's backup. Another may have a place of the same name, at another server or on another machine.
+func (l LastCut) Judges(m *archive.Manifest) bool { return l.backup == m.ID }
 
 // Check refuses a manifest that ends before the cut.
 func (l LastCut) Check(m *archive.Manifest, s store.Store) error {

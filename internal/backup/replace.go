@@ -78,6 +78,12 @@ func tookOverSince(view *topology.View, m *archive.Manifest) bool {
 	return m.Promoted != nil && m.Promoted.Cluster == view.Cluster && m.Promoted.CutUs > max(role.GetPromotion().GetCutUs(), role.GetPromotedUs())
 }
 
+// undoesTrial reports whether a cluster was promoted from a backup's, and that has taken over from nobody since.
+// If it has, even from a third, it may have had this cluster's API keys.
+func undoesTrial(own *api.Promotion, m *archive.Manifest) bool {
+	return own.GetCluster() == m.Cluster && (m.Promoted == nil || m.Promoted.CutUs <= own.CutUs)
+}
+
 func (f *follower) mayReplaceFollowed(view *topology.View, m *archive.Manifest) error {
 	role := view.Role()
 	following := role.Following

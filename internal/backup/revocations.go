@@ -29,7 +29,7 @@ func AwaitKeys(ctx context.Context, c *client.Client, patience time.Duration) er
 		}
 	}
 	lastMs, cuts, done := map[string]int64{}, map[string]int{}, 0
-	for ; done < len(following); sleep(ctx, DefaultEvery/2) {
+	for ; done < len(following); sleep(ctx, retryPause) {
 		if ctx.Err() != nil {
 			return fmt.Errorf("a backup that follows this cluster has stored no new cut in %v", patience)
 		}
@@ -38,12 +38,13 @@ func AwaitKeys(ctx context.Context, c *client.Client, patience time.Duration) er
 			if p.Table != "" {
 				continue
 			}
-			if before, seen := lastMs[p.Name]; seen && before != p.ThroughMs {
-				if cuts[p.Name]++; cuts[p.Name] == 2 {
+			which := fmt.Sprint(p.Name, " ", p.Backup)
+			if before, seen := lastMs[which]; seen && before != p.ThroughMs {
+				if cuts[which]++; cuts[which] == 2 {
 					done++
 				}
 			}
-			lastMs[p.Name] = p.ThroughMs
+			lastMs[which] = p.ThroughMs
 		}
 	}
 	return nil

@@ -212,7 +212,7 @@ func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Ma
 	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	if f.checksEras = version.Has(view.Format, version.CheckedStandbys); f.checksEras {
 		following.ChecksEras, following.Shards, following.CallOffs = true, uint32(f.Shards), uint32(m.CallOffs)
-		follow.UndoesTrial = view.Role().GetPromotion().GetCluster() == m.Cluster && !tookOverSince(view, m)
+		follow.UndoesTrial = undoesTrial(view.Role().GetPromotion(), m)
 	}
 	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})
 	if f.fenced = err == nil; f.fenced {

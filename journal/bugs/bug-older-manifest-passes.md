@@ -17,6 +17,9 @@ A backup warns, and goes on from the older manifest, which mends it. A standby a
 
 **What no fix can cover.** Once the cluster is lost, a place that was set back has the same bytes as one whose backup stopped then. Only its owner knows when the last cut should be.
 
-**Cost.** One status at the start of a backup or a restore. The cluster knows a place by its name, so a folder that is read under another path is not compared, and two machines that back up to one path are taken for one place.
+**Cost.** One status at the start of a backup or a restore. The cluster knows a place by its name, so a folder that is read under another path is not compared.
+
+**The fix's own bug.** A tester backed up to two servers with one bucket and prefix, and the earlier of the two was refused. From format 7 the cluster notes the backup's id too, and only then compares
+(`TestAnotherBackupToAPlaceOfTheSameNameIsNoManifestThatWasPutBack`). So a whole earlier backup that is put in a later one's place still passes.
 
 **Test.** `TestAnOlderManifestThatIsPutBackPassesForTheLatestNowhere`, which failed before.

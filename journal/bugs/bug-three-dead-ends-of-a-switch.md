@@ -9,8 +9,10 @@
 | An import that met a demotion reported every line as invalid, and could not be resumed. | Any `invalid` counted as the line's fault. | A refusal for the cluster's role or format stops the import. |
 
 To keep the keys for any backup that has not taken over from this cluster was simpler. But a third cluster may have had them by way of a second, and revoked some.
+Our first rule still missed that in a ring of three switches, as a tester showed: it asked only whether the other cluster had taken over from this one.
+Any later promotion now counts (`TestAKeyThatIsRevokedAfterARingOfSwitchesIsRevokedWhereItWasMade`).
 
-**Cost.** Keys that were made during a trial still go with it.
+**Cost.** Keys that were made during a trial still go with it. So does a revocation during it, of a key that the first cluster still has.
 
 **Tests.** These failed before: `TestUndoingATrialKeepsTheStandbysOwnKeysAndEveryRevocation`, `TestAnOldSideSavesItsOfflineTableAndTakesNoWritesToIt` and `TestAnImportThatMeetsADemotionGoesOnAfterTheCallOff`.
 `TestAnOldSideStopsBesideAnOfflineTableAndItsOtherStandbyFallsBehind` had demanded the refusal of `table open`, and no longer does.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
 )
 
 func (r rig) writeLines(count int) (path string) {
@@ -79,4 +80,28 @@ func TestUndoingATrialKeepsTheStandbysOwnKeysAndEveryRevocation(t *testing.T) {
 	p.check(s.followOnce(p.place, lossNamedIn(refusal.Error())))
 	s.takesKeys(true, own, app)
 	s.takesKeys(false, leaked, old)
+}
+
+func TestAKeyThatIsRevokedAfterARingOfSwitchesIsRevokedWhereItWasMade(t *testing.T) {
+	t.Parallel()
+	east, west, north := newSecureRig(t), newSecureRig(t), newSecureRig(t)
+	east.createAccounts("accounts", 2)
+	key := west.createKey("app")
+	follow := func(r, primary rig) (place store.Store) {
+		place = r.folder()
+		primary.backUp(place)
+		if err := r.followOnce(place, ""); err != nil {
+			r.refused(err, "--replace=")
+			r.check(r.followOnce(place, lossNamedIn(err.Error())))
+		}
+		return place
+	}
+	for _, move := range [][2]rig{{east, west}, {west, north}, {north, east}} {
+		move[0].demote(follow(move[1], move[0]))
+		_, err := move[1].promoteHere("")
+		east.check(err)
+	}
+	east.revoke("app")
+	follow(west, east)
+	west.takesKeys(false, key)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
@@ -49,3 +50,18 @@ func TestAnOlderManifestThatIsPutBackPassesForTheLatestNowhere(t *testing.T) {
 	r.succeeds(append(restore, "latest")...)
 	r.has("latest", r.read("accounts"))
 }
+
+// Two servers have one bucket and prefix, or two machines one path.
+func TestAnotherBackupToAPlaceOfTheSameNameIsNoManifestThatWasPutBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, local.Config{Nodes: 1})
+	r.createAccounts("accounts", 3)
+	first, second := namesake{r.folder()}, namesake{r.folder()}
+	r.backUp(first)
+	r.backUp(second)
+	r.check(r.restore(first, backup.RestoreOptions{Tables: []string{"accounts"}, As: "restored"}))
+}
+
+type namesake struct{ store.Store }
+
+func (namesake) String() string { return "s3://backups/shop" }

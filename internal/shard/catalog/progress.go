@@ -71,6 +71,8 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 	if p.Table != "" {
 		p.LagMs = min(told.LagMs, uint64(max(p.HeardMs, 0)))
 		p.ThroughMs = p.HeardMs - int64(p.LagMs)
+	} else if version.Has(l.ahead.Format, version.CheckedStandbys) {
+		p.Backup = told.Backup
 	}
 	p.Owner = by.owner
 	beside := p.Name + "@" + cmp.Or(l.ahead.APIKey(uint32(by.owner)).GetName(), "(operator)")

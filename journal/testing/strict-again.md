@@ -55,5 +55,15 @@ An order that it finds is a proof, and the full search still follows if it finds
 | 13 | Two readings of a path | Right as it is. |
 | | `sum-takes-two-values-for-none` was blunt | It names `TestASumRefusesARecordWithTwoValuesAtItsPath`, which catches it. |
 
-**One more test was wrong.** A schedule took a retry's `not_found` for stale. The write was stamped, so its first try had logged that refusal, before the record was made and before its leader lost the shard.
+Two bugs were put in by hand for rows 5 and 10. A catalog that ignores the time which nodes carry failed chaos with "deleting is 18 s late". Two earlier runs passed it, since they had
+reboots beside cuts or kills of all nodes, so a dense run excuses much. A backup that doubts every moment broke the outside check four times. The outside rule for cursors has only its unit test.
+
+## Tests that were wrong
+
+**Chaos demanded that 30% of five calls be answered.** Two short runs failed in CI with 1 of 7 and 0 of 5 consistent queries, where about 40% of all gets were answered. Below 30 calls,
+consistent queries and totals now count with the other pages, as checks do with updates. That is looser. In return the audit demands one of each from every index of orders.
+
+**A slow copy's refusal came before its report.** The simulation excuses such a refusal only if the shard reports the copy, and reports are made at ticks. It now waits one tick for that.
+
+**A refusal was dated too late.** A schedule took a retry's `not_found` for stale. The write was stamped, so its first try had logged that refusal, before the record was made and before its leader lost the shard.
 The simulation dated a logged refusal from the first retry. It now dates it from the first try that can log one. That is looser for stamped writes, whose refusal may now be as old as their first try.

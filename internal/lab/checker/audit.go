@@ -109,8 +109,8 @@ func (c *checker) checkProgress() {
 	if c.MinAnswered == 0 {
 		return
 	}
-	// Scans and checks are rare, and a share of so few says nothing. The audit demands one scan.
-	enough := map[string]int{"scan": 10, string(history.KindIndexScan): 30, string(history.KindCheck): 30}
+	// These kinds are rare, and a share of so few says nothing. The audit demands a scan, a consistent page and a total.
+	enough := map[string]int{"scan": 10, string(history.KindIndexScan): 30, string(history.KindCheck): 30, "consistent": 30, "total": 30}
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
 		t, mayRefuse := c.Calls[kind], kind == "new index" || kind == reusedName
 		if !mayRefuse && t.Sent >= enough[kind] && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
@@ -141,8 +141,10 @@ func (c *checker) count(op *history.Op) {
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.
 	case op.Search.Consistent:
+		c.tally(kind, op) // The same goes for these two.
 		kind = "consistent"
 	case op.Search.Count:
+		c.tally(kind, op)
 		kind = "total"
 	case x.Unique:
 		kind = "lookup"

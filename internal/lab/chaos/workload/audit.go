@@ -113,6 +113,9 @@ func (w *Workload) Audit(ctx context.Context) error {
 	var work errgroup.Group
 	work.SetLimit(auditors)
 	work.Go(func() error { return w.auditReplicas(ctx) })
+	if !w.Upgrading {
+		w.auditRareQueries(*auditor)
+	}
 	for _, t := range w.random {
 		work.Go(func() error { return t.audit(ctx, auditor, indexes) })
 	}
@@ -133,6 +136,16 @@ func (w *Workload) Audit(ctx context.Context) error {
 		}
 	}
 	return work.Wait()
+}
+
+// auditRareQueries asks each index of orders for a consistent page and a total, of which a short run has too few to judge their share.
+func (w *Workload) auditRareQueries(auditor Caller) {
+	auditor.Name += "-rare"
+	for _, x := range w.pageable {
+		match := record{"merchant_id": int64(0), "buyer_id": int64(0), "status": "open"}.Pick(x.Partition...).Encode()
+		auditor.Query(&api.QueryRequest{Table: x.Table, Index: x.Name, Match: match, Limit: 5, Consistent: true})
+		auditor.Query(&api.QueryRequest{Table: x.Table, Index: x.Name, Match: match, Count: true})
+	}
 }
 
 // verify asks the store itself for what no query can show: entries that are

@@ -67,3 +67,11 @@ consistent queries and totals now count with the other pages, as checks do with 
 
 **A refusal was dated too late.** A schedule took a retry's `not_found` for stale. The write was stamped, so its first try had logged that refusal, before the record was made and before its leader lost the shard.
 The simulation dated a logged refusal from the first retry. It now dates it from the first try that can log one. That is looser for stamped writes, whose refusal may now be as old as their first try.
+
+## Runs
+
+Seeds 1 to 700 passed, and so did the fifteen canaries. Of 1,500 new seeds one failed, for [a bug that is open](../bugs/bug-abandoned-disk-beside-a-slow-clock.md). One chaos run of 70 s with reshardings and rebuilds
+held, with 77 refused cursors. Of two outside runs, the first had three breaches from a slip in the new rule for restores, and the second held.
+
+**Not traced:** "indexing is held back" in `TestRaces` got `unavailable` for `not_current` in four runs out of four at a load over 150, and in one query out of 24 later. The code from before this work passed
+three runs and twelve queries, and nothing in the change bears on that path that we could see. In the one case with logs no leader had changed. Other answers were up to 0.3 s late, and the client allows 0.5 s.

@@ -65,6 +65,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Logs are emptied while most nodes are stopped | `TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` | While they start |
 | Pages that wait for a locked record crowd out others | None | It takes some 3,400 waiting rows a second, and is not staged yet. |
 | A mended replica waits for a dead node | `TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode` | |
+| An abandoned disk beside a clock that is behind | `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind` | |
 | A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
 | `chown` after a crash | `TestAChownAfterAPowerCutMakesNoCopy` | |
 | Long stalls beside a dead voter | `TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites` | |

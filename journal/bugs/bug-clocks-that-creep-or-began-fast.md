@@ -7,6 +7,7 @@ Each is a hole in [the catalog's record of steps](bug-jump-between-two-cuts.md).
 | A tester, on real processes | The clocks were 30 s fast from the first start, and were set right beside a running backup. A later moment had 0 of 20 writes. | The backup carried its first, fast answer forward, and never asked again. A step back that undid no jump counted for nothing. | It asks again once its cuts fall behind. A step back counts by itself if the backup's own clock says that it has set the clocks right. |
 | A tester's lead, staged in the simulation | Clocks went ahead, or came back, by under 5 s at a time. | Each logged ceiling was a new baseline. | The small steps' sum is logged too, and is a step once it passes 5 s. Of more than 16 steps, near ones of one direction are joined. |
 | We did, as we wrote an expected failure | A jump came while the catalog was down. | It was dated at the catalog's return. | It is dated from the last time that a leader looked. |
+| A tester, on real processes | The moment that a refusal advised lacked all 30 s of the stall's writes. | The span ended at the catalog's vote, and the nodes went on by the fast time for another 0.9 s. | It ends 5 s later. A node that hears of the step later than that is not covered. |
 
 **Our first form missed steps of 4 s.** Those are over a node's stride, so the leader forgets the time, and under the tolerance, so the nodes then tell it their new clocks. After a leap the gain now goes by the ceiling.
 

@@ -67,6 +67,17 @@ func (m *Manifest) NoteCorrections(cutUs int64, steps []*api.ClockStep, behind t
 	}
 }
 
+// NoteLateNodes follows those two. A step back is dated by the catalog's vote, and the nodes go on by the fast time until they hear
+// of that. So commit times stand still at a later one, and a moment just after the step's would lack all the writes since.
+func (m *Manifest) NoteLateNodes(cutUs int64, steps []*api.ClockStep) {
+	for _, step := range steps {
+		fromUs := step.FromMs * 1000
+		if _, fast := m.fastSpan(fromUs - 1); fast && step.ToMs < step.FromMs {
+			m.addFast(Span{AfterUs: fromUs - 1, BeforeUs: min(fromUs+leastSlack.Microseconds(), cutUs)})
+		}
+	}
+}
+
 // undoneBy finds the last steps that add up most nearly to what a step back undoes. It returns the time before the first of
 // them, and the highest that the clocks have shown since.
 func undoneBy(back *api.ClockStep, earlier []*api.ClockStep) (fromMs, highestMs int64, found bool) {

@@ -35,7 +35,7 @@ func AwaitKeys(ctx context.Context, c *client.Client, patience time.Duration) er
 		}
 		status, _ := c.Status(ctx, &api.StatusRequest{})
 		for _, p := range status.GetProgress() {
-			if p.Table != "" {
+			if p.Table != "" || p.Backup != 0 && !following[followerID(p.Backup)] { // Before data format 7 a note has no id.
 				continue
 			}
 			which := fmt.Sprint(p.Name, " ", p.Backup)

@@ -14,6 +14,7 @@ An admin's certificate passes the same check. Keys must work while the catalog i
 
 **Narrowed.** `api-key revoke` succeeded up to a cut before the backup knew. It now waits for two more cuts of each backup that follows, and says so if they do not come in ten seconds.
 `TestARevocationIsInTheBackupWhenItsCommandEndsOrElseThatSaysSo` failed before. The command takes about a second longer beside such a backup.
+A tester showed that at first another backup's cuts passed for those of a dead one. From format 7 they go by its id. One that has been down for longer than its `--keep` has no hold, and gets no warning.
 
 **Still open,** as that test's expected failure: the backup is down, a program revokes the key, or the standby is promoted without its backup. The standby then has the same bytes as if nothing had been revoked.
 

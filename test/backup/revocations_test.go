@@ -41,6 +41,15 @@ func TestARevocationIsInTheBackupWhenItsCommandEndsOrElseThatSaysSo(t *testing.T
 	}
 	stop()
 	following.Wait()
+	t.Log("The cuts of another backup do not stand for it.")
+	other := r.open(r.folder())
+	ctx, stop = context.WithCancel(t.Context())
+	defer stop()
+	following.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+			_ = other.Cut(ctx)
+		}
+	})
 	stillThere, told := revoke("second")
 	if !told {
 		t.Error("the command does not say that the backup has stopped")

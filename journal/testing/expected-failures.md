@@ -55,6 +55,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |
 | Restores of different ages | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` | |
 | A restored disk is over half full | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` | |
+| A disk with abandoned writes stops a node whose clock is slow | `TestADiskOfAnAbandonedHistoryStopsNoNodeWhoseClockIsSlow` | |
 | A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
 | A range of keys is out for good | `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
 | A unique rebuild waits for a record | `TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` | Two values at one path, and lists for `each` |
@@ -64,6 +65,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | Logs are emptied while most nodes are stopped | `TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` | While they start |
 | Pages that wait for a locked record crowd out others | None | It takes some 3,400 waiting rows a second, and is not staged yet. |
+| A mended replica waits for a dead node | `TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode` | |
+| An abandoned disk beside a clock that is behind | `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind` | |
 | A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
 | `chown` after a crash | `TestAChownAfterAPowerCutMakesNoCopy` | |
 | Long stalls beside a dead voter | `TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites` | |

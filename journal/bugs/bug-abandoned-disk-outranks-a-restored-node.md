@@ -12,3 +12,5 @@ The node then needs that disk's answer, which does not come across a fork. And t
 stamp may be the only sign of a resumed snapshot. `rollback_ranks.pml` would need eras first. By reading, an operator can stop the abandoned node and give it up.
 
 **Test.** `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind` is the expected failure. With a right clock, its control, the disk is set aside and the shard serves.
+
+The same seed was [traced a second time](bug-abandoned-disk-beside-a-slow-clock.md), to the same cause and with another idea for a fix.

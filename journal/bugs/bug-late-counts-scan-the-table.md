@@ -25,8 +25,12 @@ Those kept the lanes busy, so the next totals were late too.
 **A regression.** At first any other long total at the same instant counted as a crowd. A tester's sum with a timeout of 1 s was then refused 34 times of 34, beside a count that took 3% of the time.
 `TestATotalThatIsTooLargeForItsTimeSaysSoBesideAShortOne` failed with that rule.
 
+**Another.** Four callers' long sums held all the later turns, and half of a fifth caller's counts of 20,000 rows were refused. A total now keeps its first turn while those are all taken and nobody waits for it.
+`TestAMiddlingTotalEndsBesideFourLongOnes` failed before.
+
 **Cost.** Two like totals no longer overlap their checks. A refused total has read one stretch in vain, or up to 17 in a crowd of different ones.
 
 **What is left.** A total that is late only because other work fills its lane still leads to a census, and censuses take no turns.
+Each bucket of a spread value gives its own turns, so in a crowd they refuse different totals. A tester got 2.9 to 7.5 a second of a capacity of 20, and none before the turns. The value's home should give the turn before it scatters. That is untried.
 
 **Tests.** `TestLongTotalsTakeTurnsAndTheExcessIsRefused` failed without it. `TestALongTotalThatWaitsForARecordKeepsNoOtherFromItsTurn` has the lapse.

@@ -45,6 +45,34 @@ We also tried counting the fair queue in the bound on posts: 96, 127, 45, 77 and
 
 **The cost.** A caller that opens thousands of requests at once on one lane is refused sooner.
 
+## On a quiet machine
+
+Three runs each, in turn, by the Go client. The later version also has other fixes, and its sign-ups take two commits. A star marks a run in which the host withheld about 1% of the CPU.
+
+| Percent of the capacity | e880fc8d | 2043adbf |
+|---|---|---|
+| Updates | 40\*, 58, 82 | 120, 110\*, 111 |
+| Sign-ups | 52\*, 59, 68 | 101, 81\*, 81 |
+| Creates and closes | 71\*, 59, 56 | 110, **20**\*, 110 |
+| Orders, each with a token's page | 64\*, 74, 71 | 83, **61**\*, 105 |
+| Logins | 71\*, 28, 39 | **19, 12**\*, **21** |
+| Pages | 34\*, 48, 42 | **31, 22**\*, **32** |
+
+The first run's logins had collapsed before the flood too, so their capacity was taken for 21,769 instead of 120,000.
+
+**So writes were mended, and lookups got worse,** where the three nodes share their CPUs. A trace showed two more causes.
+
+- **Our bound stayed on while the lane was idle.** It went by the delay that a lane pretends to have beside helpless peers. So 5,120 logins that waited for other nodes kept all others out.
+  It now goes by the real one (`TestRequestsThatWaitForOtherNodesKeepNoLookupFromAnIdleLane`). That alone did not help: 16 and 12 thousand logins a second, in turn with 22 and 21 before any fix.
+- **A turn of 50 ms has the loop taken over, and the new driver then competed with that turn.** It woke for each request and each reply, and one turn lasted 2.7 s. It now pauses for 2 ms in each cycle
+  (`TestADriverThatStandsInIsNotWokenForEachReplyOfTheLongTurn`). That gave 49, 95 and 41 thousand. But the old program had 84 between them, and the machine was busy, so this shows little.
+  The price is up to 2 ms for what the loop serves beside a blocked turn.
+
 ## What is left
 
-After a cut the quota grows by 2% a tick until the lane has been nearly idle for eight, which leaves a dip of one or two seconds. A refusal also costs a tenth or so of a write, so four refusals for each write take a third of the time.
+A refusal of a login costs the node nearly what the login does, since both are mostly system calls. So the delay can stay high however far the quota is cut, and goodput sinks for nothing.
+The next try should have the Go client refuse a share of its own calls while a node refuses it, as in the adaptive throttling of Google's book on site reliability.
+
+After a cut the quota also grows by only 2% a tick until the lane has been nearly idle for eight, which leaves a dip of one or two seconds.
+
+Beside a dead and a starved node, 4 clients had 81% of their calls answered and 256 had 90%, in one run each on a busy machine. 2,000 could not connect in time for the script.

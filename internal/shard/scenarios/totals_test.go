@@ -390,3 +390,21 @@ func TestAShortTotalWaitsForNoLongOnes(t *testing.T) {
 	s.Run(100 * time.Millisecond)
 	short.succeedsAtOnce().totals(1500, "")
 }
+
+func TestAMiddlingTotalEndsBesideFourLongOnes(t *testing.T) {
+	s := begin(t)
+	for i := range 20_000 {
+		s.open(fmt.Sprint(i), i).succeeds()
+	}
+	orders := s.ready(openOrders())
+	orders.shard().Busy = 20 * time.Millisecond
+	sumFrom := func(at int) *api.QueryRequest {
+		return &api.QueryRequest{Count: true, Total: true, Sum: []string{"worth"}, Lower: &api.Bound{Fields: doc(`"at":%d`, at)}}
+	}
+	for at := range 4 {
+		orders.query(sumFrom(at))
+	}
+	s.Run(1500 * time.Millisecond)
+	middling := orders.query(sumFrom(15_000)).succeeds().reply.GetQuery()
+	s.expect(middling.Count == 5000 && !middling.StoppedEarly, "it has not counted all")
+}

@@ -43,7 +43,7 @@ func (sc *scan) inTurn(resume func()) {
 	t, now := &sc.total.turn, sc.server.env.Now()
 	if t.has {
 		t.activeAt, t.own = now, t.own+1
-		if sc.server.roundsInTurn++; t.later || t.own < firstRounds {
+		if sc.server.roundsInTurn++; t.later || t.own%firstRounds != 0 || sc.server.firstTurnMayLast() {
 			resume()
 			return
 		}
@@ -51,6 +51,21 @@ func (sc *scan) inTurn(resume func()) {
 	}
 	t.resume, t.refuseAt = resume, now+(sc.req.Deadline-now)/waitingShare
 	sc.server.giveTurns()
+}
+
+// firstTurnMayLast reports whether the later turns are all taken, while no total waits for a first one. Those may be held for many
+// seconds, so a total of middling size would be refused for want of one.
+func (s *Server) firstTurnMayLast() bool {
+	later := 0
+	for _, sc := range s.totals {
+		switch t := &sc.total.turn; {
+		case t.resume != nil && !t.later:
+			return false
+		case t.has && t.later:
+			later++
+		}
+	}
+	return later >= laterTurns
 }
 
 // giveTurns must be called when a turn may have ended, and at each tick.

@@ -96,7 +96,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A crowd on a kept total | `TestACrowdOnASpreadValuesKeptTotalAsksItsBucketsSeldom` | The lag that follows |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |
-| Billions of records are untried | None | No failure is known. |
+| The full size is untried | None | It takes hundreds of machines. |
 | The worst hours on 24 machines | None | They take those machines and hours. |
 | The busiest merchant's shard limits a cluster | None | It is a measured rate, which depends on the machine. |
 | A failover raises the p99 | None | It is a measured time, so a test would be flaky. |

@@ -744,4 +744,3 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Four variants of the fixes to backups and bookmarks](bug-variants-of-backups-and-bookmarks.md)
 - [`disown` on a full disk, a doubt that came back, and Compose's `init`](bug-three-steps-of-an-operator.md)
 - [Losses that storage still has (open)](left-in-storage.md)
-- [A disk of an abandoned history stops a restored cluster in which a clock is slow (open)](bug-abandoned-disk-beside-a-slow-clock.md)

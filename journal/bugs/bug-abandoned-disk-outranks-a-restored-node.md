@@ -13,4 +13,4 @@ stamp may be the only sign of a resumed snapshot. `rollback_ranks.pml` would nee
 
 **Test.** `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind` is the expected failure. With a right clock, its control, the disk is set aside and the shard serves.
 
-The same seed was [traced a second time](bug-abandoned-disk-beside-a-slow-clock.md), to the same cause and with another idea for a fix.
+The same seed was traced a second time, to the same cause. That gave another idea, also untried: a random step in place of "one more" in `NextRank` would keep the two ranks apart.

@@ -55,7 +55,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |
 | Restores of different ages | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` | |
 | A restored disk is over half full | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` | |
-| A disk with abandoned writes stops a node whose clock is slow | `TestADiskOfAnAbandonedHistoryStopsNoNodeWhoseClockIsSlow` | |
 | A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
 | A range of keys is out for good | `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
 | A unique rebuild waits for a record | `TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` | Two values at one path, and lists for `each` |

@@ -113,7 +113,12 @@ func (c *checker) checkProgress() {
 	enough := map[string]int{"scan": 10, string(history.KindIndexScan): 30, string(history.KindCheck): 30, "consistent": 30, "total": 30}
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
 		t, mayRefuse := c.Calls[kind], kind == "new index" || kind == reusedName
-		if !mayRefuse && t.Sent >= enough[kind] && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
+		tooFew := float64(t.Answered) < c.MinAnswered*float64(t.Sent)
+		if t.Sent < enough[kind] {
+			const enoughForOne = 15
+			tooFew = t.Sent >= enoughForOne && t.Answered == 0
+		}
+		if !mayRefuse && tooFew {
 			c.lack(Progress, "only %d of %d calls of the kind %q were answered", t.Answered, t.Sent, kind)
 		}
 	}

@@ -218,6 +218,8 @@ func TestProgress(t *testing.T) {
 				s.put(int(id), int(id)+1, rec{"id": 400 + id}).ok(1)
 			}
 		}},
+		{"the few consistent queries are refused", "", func(s *script) { refuseConsistent(s, 7) }},
+		{"fifteen are", Progress, func(s *script) { refuseConsistent(s, 15) }},
 		{"every page reports a vast lag", Progress, func(s *script) { s.shop().list(2, 3).lag(1e6) }},
 		{"a few slow failures fill most of the run", Progress, func(s *script) {
 			for id := range int64(100) {
@@ -226,4 +228,14 @@ func TestProgress(t *testing.T) {
 			s.delete(2, 5000, 1).fails(history.Unavailable)
 		}},
 	})
+}
+
+// refuseConsistent answers more other queries.
+func refuseConsistent(s *script, times int) {
+	s.shop()
+	for range times {
+		s.list(2, 3, a, b, c)
+		s.list(2, 3, a, b, c)
+		s.list(2, 3).fails(history.Unavailable).Search.Consistent = true
+	}
 }

@@ -59,3 +59,33 @@ The helper that asks three times had the same flaw, and now ends a rest between 
 A reviewer planted three bugs, and our first form missed a rest that begins although the answer has stood. The test now fails for that, and catches all three. The reviewer could not repeat the failure in 500 stalled runs.
 
 `FuzzReply`, the test of the late follower and TypeScript's line at a frozen node [have been tightened since](stand-ins.md#three-tests-that-had-become-looser).
+
+## With the fixes after the audit of 0.2.0
+
+A model that had written none of the changes read every removed or altered line of the tests, the checkers, the simulation and the models, from d6c6c104 to ENDCOMMIT.
+A verdict is by reading only, unless it says what was run.
+
+| Test | Change and reason | Review |
+|---|---|---|
+| Chaos's rule of progress | It failed with 1 of 7 and 0 of 5 consistent queries answered. Below 30 calls, those and totals now count only with the other pages. The audit demands one of each. | **Looser, and by more than its reason needs.** Five calls say little, but 0 of 29 now pass too, and the audit asks only after the faults have ended. The bound should grow with the count. |
+| `model/moves.pml` | It has the promotion's seal, and a move that is called off. `-DANY_COPY` now runs with `-DSHORT`, since it no longer fits in 8 GB. | **Looser in that variant:** no write follows the last seal. [The whole of it held once](../bugs/bug-60-zone-lost-during-a-move.md), which we did not repeat. Otherwise stricter: every earlier line of `check` remains, and five are new. |
+| The planted `sum-takes-two-values-for-none` | A scenario hunts it, and not the schedules. | **Looser, without need.** No planted bug now shows that the checker's rule for such sums can fail. Run: the schedules still catch it, at seed 668, and so does the scenario. With `says:` it could name both. |
+| The simulation's operator | It also gives up a machine that was lost in an earlier act, and remembers that this one has rebooted. | Looser but right. The wait must still pass `excuse`, and the machine is truly down. Run at 8a7ae18f2: seed 7100771 fails with the old operator and passes with the new. The seeds have shifted since, and it now passes with both, so it no longer guards the case. |
+| The simulation's date of a logged refusal | A stamped write's refusal may be as old as its first try. | Looser but right. It is the condition of the product's `mustLog`, and other writes are dated as before. |
+| The simulation's excuse for a slow copy | The report that names the copy may come a tick after the refusal. | Looser by that tick, and right. Without the report the schedule still fails. |
+| `TestOnlyOneDiskRedeemsAnEscrow` | It tells the simulation that the witnesses are restored, and a silence is logged after 10 s again. | Looser but right. Run: the old form fails in one case, as the catalog's replicas differ. All three of those are put back there, so its history does fork. The tested shard's history is still held to. |
+| `TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts` | It restores a moment 5 s later, since a doubted span now ends 5 s after the step. | Looser but right. The product refuses 5 s more so as not to restore wrongly, and the test still bounds the span, with the same 2 s to spare. |
+| Six tests of permits, and three planted bugs | Deleted with early grants. | Right. The code that they guarded is gone, and a new test demands that no claim is granted before it is logged. |
+| The tests of a permit's recovery | They stage what a leader of 0.2.0 left behind. The expected failure for two failures within a second is a plain test. | As strict, though no real leader of 0.2.0 takes part. Run: `early-grants-are-not-recovered` is caught. |
+| `TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup`, and the excuse `NeedlessInJoint` | The expected failure is a test, of 8 seeds where it searched 64. The excuse is gone. | Stricter. Run with 64 seeds: no wait is needless. Half of the seeds still wait, at steps that the simulation excused before too, and the known issues say so. |
+| The expected failure for a last copy that is still joining | It is a test, which passes the replicas' reports through `WithLastCopies`, as `give-up` does. | Stricter, and the fix is real. Run: in the simulation a filled newcomer serves, and an empty one does not. |
+| The expected failures for a unique rebuild and a late import | Their old inputs are plain tests. They now show a record whose value another could take, and many deletes. | Stricter. Both bugs are only narrowed, and the known issues say what is left. The test that such a rebuild waits uses a long key, since a list is now passed over. |
+| `TestAnOldSideStopsBesideAnOfflineTableAndItsOtherStandbyFallsBehind` | It no longer wants `table open` refused, which was the bug. | As strict. `oldside_test.go` demands that the opened table takes no write. |
+| The checker's search of a key | It first guesses which open writes took effect. It passes over runs of stays, and checks indexes side by side. | As strict. Its own comparison with the full search has no expiry. Run with expiry on 50,000 histories, of which 36,444 were wrong: it accepted none of those. |
+| The checker's other rules, and the outside check's | A refused cursor, late deleting and a doubted moment each need a cause. Scripts demand exact walks. No page under a proviso may show a change in doubt. | Stricter. [The bounds for late deleting are coarse](strict-again.md), but the old forms had none. |
+| The loads of the schedules and of chaos | They scan indexes, share queries, lower more thresholds and know two more failpoints. | Stricter. Many seeds now play another schedule, so one that once failed proves nothing by passing. |
+| `TestADeposedLeaderHasNotPassedARestartThatCommittedLate`, and three tests beside a stalled source | Skipped seeds are judged. Late clients and old sign-ups are tried, and an unknown login must be denied. | Stricter. Run: the first passes, and so does that of a report in parts. |
+| `TestMachinesRebootBesideALostZone`, `TestABuildSettlesAtWhatClientsCanBear` | They have their earlier forms again. | Stricter. |
+| `FuzzReply` | It excuses two kinds of message, and not all on which the libraries disagree. | Stricter. |
+| Four other planted bugs | Fitted to the new code. | The same bugs, but that `joint-group-spares-a-stayer` follows the new rule. Run: all four are caught. |
+| `TestDoubts`, `TestACommandThatKeepsCrashingClosesOnlyItsReplicas`, `model/lastcopy.pml`, `model/restart.pml`, and the fakes and rigs | The short file has a cluster of its own, and accepts no time. Helpers have moved, and the models have more steps. | As strict or stricter. |

@@ -62,20 +62,20 @@ A reviewer planted three bugs, and our first form missed a rest that begins alth
 
 ## With the fixes after the audit of 0.2.0
 
-A model that had written none of the changes read every removed or altered line of the tests, the checkers, the simulation and the models, from d6c6c104 to ENDCOMMIT.
+A model that had written none of the changes read every removed or altered line of the tests, the checkers, the simulation and the models, from d6c6c104 to dd01d3e9a.
 A verdict is by reading only, unless it says what was run.
 
 | Test | Change and reason | Review |
 |---|---|---|
 | Chaos's rule of progress | It failed with 1 of 7 and 0 of 5 consistent queries answered. Below 30 calls, those and totals now count only with the other pages. The audit demands one of each. | **Looser, and by more than its reason needs.** Five calls say little, but 0 of 29 now pass too, and the audit asks only after the faults have ended. The bound should grow with the count. |
-| `model/moves.pml` | It has the promotion's seal, and a move that is called off. `-DANY_COPY` now runs with `-DSHORT`, since it no longer fits in 8 GB. | **Looser in that variant:** no write follows the last seal. [The whole of it held once](../bugs/bug-60-zone-lost-during-a-move.md), which we did not repeat. Otherwise stricter: every earlier line of `check` remains, and five are new. |
+| `model/moves.pml` | It has the promotion's seal, and a move that is called off. `-DANY_COPY` now runs with `-DSHORT`, since it no longer fits in 8 GB. | **Looser in that variant:** no write follows the last seal. [The whole of it held once](../bugs/bug-60-zone-lost-during-a-move.md), which we did not repeat. Otherwise stricter: the other lines of `check` remain, and there are more. |
 | The planted `sum-takes-two-values-for-none` | A scenario hunts it, and not the schedules. | **Looser, without need.** No planted bug now shows that the checker's rule for such sums can fail. Run: the schedules still catch it, at seed 668, and so does the scenario. With `says:` it could name both. |
 | The simulation's operator | It also gives up a machine that was lost in an earlier act, and remembers that this one has rebooted. | Looser but right. The wait must still pass `excuse`, and the machine is truly down. Run at 8a7ae18f2: seed 7100771 fails with the old operator and passes with the new. The seeds have shifted since, and it now passes with both, so it no longer guards the case. |
 | The simulation's date of a logged refusal | A stamped write's refusal may be as old as its first try. | Looser but right. It is the condition of the product's `mustLog`, and other writes are dated as before. |
 | The simulation's excuse for a slow copy | The report that names the copy may come a tick after the refusal. | Looser by that tick, and right. Without the report the schedule still fails. |
 | `TestOnlyOneDiskRedeemsAnEscrow` | It tells the simulation that the witnesses are restored, and a silence is logged after 10 s again. | Looser but right. Run: the old form fails in one case, as the catalog's replicas differ. All three of those are put back there, so its history does fork. The tested shard's history is still held to. |
 | `TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts` | It restores a moment 5 s later, since a doubted span now ends 5 s after the step. | Looser but right. The product refuses 5 s more so as not to restore wrongly, and the test still bounds the span, with the same 2 s to spare. |
-| Six tests of permits, and three planted bugs | Deleted with early grants. | Right. The code that they guarded is gone, and a new test demands that no claim is granted before it is logged. |
+| Seven tests of permits, and three planted bugs | Deleted with early grants. | Right. The code that they guarded is gone, and a new test demands that no claim is granted before it is logged. |
 | The tests of a permit's recovery | They stage what a leader of 0.2.0 left behind. The expected failure for two failures within a second is a plain test. | As strict, though no real leader of 0.2.0 takes part. Run: `early-grants-are-not-recovered` is caught. |
 | `TestAVoterRebootsBesideTheDeadOutgoingVoterOfAJointGroup`, and the excuse `NeedlessInJoint` | The expected failure is a test, of 8 seeds where it searched 64. The excuse is gone. | Stricter. Run with 64 seeds: no wait is needless. Half of the seeds still wait, at steps that the simulation excused before too, and the known issues say so. |
 | The expected failure for a last copy that is still joining | It is a test, which passes the replicas' reports through `WithLastCopies`, as `give-up` does. | Stricter, and the fix is real. Run: in the simulation a filled newcomer serves, and an empty one does not. |
@@ -89,3 +89,6 @@ A verdict is by reading only, unless it says what was run.
 | `FuzzReply` | It excuses two kinds of message, and not all on which the libraries disagree. | Stricter. |
 | Four other planted bugs | Fitted to the new code. | The same bugs, but that `joint-group-spares-a-stayer` follows the new rule. Run: all four are caught. |
 | `TestDoubts`, `TestACommandThatKeepsCrashingClosesOnlyItsReplicas`, `model/lastcopy.pml`, `model/restart.pml`, and the fakes and rigs | The short file has a cluster of its own, and accepts no time. Helpers have moved, and the models have more steps. | As strict or stricter. |
+
+**Mended since.** Chaos demands one answer from 15 rare calls or more, and `TestProgress` holds it to that. This is still looser than the first form below 30 calls, and now right: the reviewer ran that test.
+`sum-takes-two-values-for-none` names both the schedules and the scenario.

@@ -18,4 +18,4 @@ The attempt after a timeout still goes one shard at a time, which keeps a dead s
 
 **Cost.** Callers with many large transactions at once are refused sooner on a busy node.
 
-**Test.** `TestALaneWithAQueueTakesLargeTransactionsByTheirParts` failed without it. What is open has none, since the simulation has no limit of CPU.
+**Test.** `TestALaneWithAQueueTakesLargeTransactionsByTheirParts` failed without it. `TestALargeTransactionBehindLongQueuesCommitsOrIsRefused` is an expected failure for the timeouts. The lag has no test, since the simulation has no limit of CPU.

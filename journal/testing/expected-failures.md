@@ -63,7 +63,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | Logs are emptied while most nodes are stopped | `TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` | While they start |
-| Pages that wait for a locked record crowd out others | None | It takes some 3,400 waiting rows a second, and is not staged yet. |
 | A mended replica waits for a dead node | `TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode` | |
 | An abandoned disk beside a clock that is behind | `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind` | |
 | A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
@@ -76,6 +75,9 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A very slow copy or split | `TestARebuildEndsHoweverSlowItsLinkIs`, `TestASplitEndsHoweverSlowItsChildrenAre`* | |
 | Copies to three very slow nodes | `TestCopiesToThreeSlowNodesLeaveRoomForAFourth`* | |
 | Writes under 2 KiB on saturated links | `TestAGatewayRefusesSmallWritesThatHaveFilledALink`* | The timeouts. The test shows a write joining a queue of five seconds. |
+| A flood of lookups | `TestTheQuotaIsNotCutForADelayThatRefusalsMake` | The slow growth after a cut. The lane is a model, in which a refusal costs 80% of a lookup. |
+| A crowd on a spread value's large counts | `TestTheBucketsOfASpreadValueTakeTheSameTotalsOfACrowd` | Cancels, which the stage lacks. In a trial with them, totals of 20 ms still collapsed, and those of 80 ms did not. |
+| Large transactions far beyond capacity | `TestALargeTransactionBehindLongQueuesCommitsOrIsRefused` | The lag of indexes, and admission. The queues are staged, not made by the load. |
 | Reads wait or fail on saturated links | None | It was seen only on real processes with throttled links, where the count varies from run to run. |
 
 ## Refusals, lag and scale

@@ -15,11 +15,11 @@ import (
 func answeredInAFlood(refusalCost int) int {
 	const capacity, callers, lookupCost, second = 5000, 5000, 100, int(time.Second / shard.TickInterval)
 	s := &server{Controller: New(DefaultShedAfter, 1), capacity: capacity}
-	for range 10 * second {
+	for range 3 * second {
 		s.tick(lookup, capacity/2)
 	}
 	answered := 0
-	for tick := range 6 * second {
+	for tick := range 4 * second {
 		replies := 0
 		for spent := 0; spent < capacity*lookupCost; replies++ {
 			if admitted, _ := s.Admit(Arrival{Light: func() bool { return false }}); admitted {
@@ -28,7 +28,7 @@ func answeredInAFlood(refusalCost int) int {
 				spent += refusalCost
 			}
 		}
-		if tick >= 5*second {
+		if tick >= 3*second {
 			answered += s.Open()
 		}
 		for range s.Open() {

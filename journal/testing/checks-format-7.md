@@ -45,3 +45,34 @@ Two more testers tried the speed changes and the fixes beside them. Neither saw 
 
 One checked over a million logins and 840,000 pages and totals against a model, beside kills, pauses and reshardings. Neither tried slow disks, and the second no mixed versions.
 A lead: clocks that creep ahead by under 5 s at a time and then step back may go unnoticed by a backup. The 83 outside scripts of the open bugs passed, 81 of them at 91b0f8cd and two at d0578a75. The earlier bugs' scripts and those of the collapses were not run again.
+
+## At the limits, and the last leads
+
+Three testers had d6c6c104, and the others a batch of the fixes that followed. Each bug has its file in [bugs](../bugs/README.md).
+
+| Part | Finds | Made by a fix | The worst | Still open |
+|---|--:|--:|---|---|
+| The core beyond its capacity | 3 | | Collapses by counts, large transactions and kept totals | The last two, in part |
+| Clients and protocols, held to the promises | 4 | | A transaction under a reused token was acknowledged and not made, beside one wrong clock. | |
+| The operator's tools | 6 | | A retry counted twice after a promotion, and `restore --at` lacked writes. | |
+| Fixes of indexes | 3 | 3 | A record that a rebuild passed over stopped standbys. | |
+| Fixes of recovery | 4 | 1 | A mended replica waits for a dead node. | That one |
+| Fixes of guards and standbys | 4 | 2 | A revoked key came back, and `restore --at` lacked writes. | A revocation during a trial, and one beside a lapsed backup |
+| Fixes of overload | 2 | 1 | Counts were refused beside four long sums. | A crowd on a spread value's counts |
+
+The first checked 3.0 million writes, 1.9 million pages and 790,000 logins in overload, beside about 130 faults, with power cuts that lose unsynced writes and slow disks. None was lost or wrong.
+
+The second recorded 192,806 calls by all five kinds of client under 481 faults. Those runs had what no earlier one had: TLS, wrong and paused clocks, delayed packets, and DynamoDB's writes and streams.
+They had no deletes or walks, and the machine was too busy to judge speed or service during a fault. The promises on backups, operating, limits and security, and about 30 others, have still not been held to a record.
+
+We found four more ourselves: [a surge](../bugs/bug-surge-collapses-a-lane.md), [an abandoned disk](../bugs/bug-abandoned-disk-outranks-a-restored-node.md), [twins that both exit](../bugs/bug-twins-start-together.md), and
+[the top merchant's pages](../cluster/billion-again.md#the-top-merchants-pages-collapse-open).
+
+Leads that nobody has run:
+
+- A restore that takes long may accept an older manifest for its API keys, and so revive revoked ones.
+- A key that is revoked between two tries of a DynamoDB write may give a 400 for a write that was made.
+- A token's holder on a dead shard may fail transactions whose own shards are well.
+- The catalog dates drops, request ids, holds and promotions by the same clock that misdated tokens.
+- Transactions on a hot record, and filtered pages that few rows pass, fell to a third of their capacity or less in overload. Those were seen once, and not repeated.
+- `replicas verify` twice said that a shard was not known to be alike, after an undone drain with mixed versions. 23 more runs did not show it.

@@ -92,3 +92,6 @@ A verdict is by reading only, unless it says what was run.
 
 **Mended since.** Chaos demands one answer from 15 rare calls or more, and `TestProgress` holds it to that. This is still looser than the first form below 30 calls, and now right: the reviewer ran that test.
 `sum-takes-two-values-for-none` names both the schedules and the scenario.
+
+**After that review,** the Python and TypeScript tests of revocation lists failed in CI. They make a list by a `certs revoke` that reaches no node, which now needs `--force`, so they give that flag.
+The two `TestNoMomentIsRestored…` tests wait another 5 s for a moment that is restored, and one demands a refusal 9 s after the step instead of 4.

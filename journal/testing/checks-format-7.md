@@ -59,6 +59,7 @@ Three testers had d6c6c104, and the others a batch of the fixes that followed. E
 | Fixes of recovery | 4 | 1 | A mended replica waits for a dead node. | That one |
 | Fixes of guards and standbys | 4 | 2 | A revoked key came back, and `restore --at` lacked writes. | A revocation during a trial, and one beside a lapsed backup |
 | Fixes of overload | 2 | 1 | Counts were refused beside four long sums. | A crowd on a spread value's counts |
+| The fixes of those finds | 5 | 2 | `restore --at` lacked writes beside one faster clock. | [The other four](../bugs/left-by-the-last-guards.md) |
 
 The first checked 3.0 million writes, 1.9 million pages and 790,000 logins in overload, beside about 130 faults, with power cuts that lose unsynced writes and slow disks. None was lost or wrong.
 
@@ -68,8 +69,9 @@ They had no deletes or walks, and the machine was too busy to judge speed or ser
 We found four more ourselves: [a surge](../bugs/bug-surge-collapses-a-lane.md), [an abandoned disk](../bugs/bug-abandoned-disk-outranks-a-restored-node.md), [twins that both exit](../bugs/bug-twins-start-together.md), and
 [the top merchant's pages](../cluster/billion-again.md#the-top-merchants-pages-collapse-open).
 
-Leads that nobody has run:
+Leads that are not settled:
 
+- A recorded run had two needless `cursor_expired` on a local index, in 2.77 million checks beside reshardings and faults. Another tester saw two in 0.2.0 as well. They are not traced.
 - A restore that takes long may accept an older manifest for its API keys, and so revive revoked ones.
 - A key that is revoked between two tries of a DynamoDB write may give a 400 for a write that was made.
 - A token's holder on a dead shard may fail transactions whose own shards are well.

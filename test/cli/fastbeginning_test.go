@@ -56,7 +56,7 @@ func TestNoMomentIsRestoredThatLacksWritesAfterClocksThatBeganFast(t *testing.T)
 		s.ok("put notes id=2", "")
 		check(running.Cut(t.Context()))
 	}
-	after := time.Now().Add(12 * time.Second)
+	after := time.Now().Add(17 * time.Second)
 	time.Sleep(time.Until(after))
 	check(running.Cut(t.Context()))
 	open("stopped")
@@ -64,7 +64,7 @@ func TestNoMomentIsRestoredThatLacksWritesAfterClocksThatBeganFast(t *testing.T)
 		restore := "restore --table notes --from " + name + " --as " + name + " --at "
 		s.fails(restore+during, "commit times were ahead")
 		if name == "stopped" { // The nodes may have gone on by the fast time for a moment, and the writes since have that.
-			s.fails(restore+corrected.Add(lead+4*time.Second).Format(time.RFC3339Nano), "commit times were ahead")
+			s.fails(restore+corrected.Add(lead+9*time.Second).Format(time.RFC3339Nano), "commit times were ahead")
 		}
 		s.ok(restore+after.Add(-time.Second).Format(time.RFC3339Nano), "")
 	}

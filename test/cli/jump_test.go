@@ -58,7 +58,7 @@ func TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts(t *testing.T)
 	s.ok("put notes id=2", "")
 	during := restoreNow("during")
 	setClock(0)
-	time.Sleep(jump + 7*time.Second) // The span ends 5 s after the step, for the nodes that hear of it late.
+	time.Sleep(jump + 12*time.Second) // The span ends 10 s after the step, for the nodes that hear of it late.
 	after := restoreNow("after")
 	s.ok("put notes id=3", "")
 	cut()

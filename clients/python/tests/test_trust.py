@@ -32,7 +32,7 @@ class Revocations(unittest.IsolatedAsyncioTestCase):
     def certs(self, *args: str) -> str:
         node = json.loads(Path(os.environ["LEDGERLINE_CLUSTER_JSON"]).read_text())["nodes"][0]
         if args[0] == "revoke":  # It writes the list, and then fails to tell that node, which has no TLS.
-            args += ("--addr", node["grpc"], "--timeout", "100ms", "--certs")
+            args += ("--force", "--addr", node["grpc"], "--timeout", "100ms", "--certs")
         else:
             args += ("--dir",)
         command = [node["argv"][0], "certs", *args, self.authority]

@@ -171,7 +171,8 @@ test("a running client heeds a list of revocations that is put beside its certif
       .split("\n")
       .find((text) => text.includes(name));
     // It writes the list, and then fails to tell that node, which has no TLS.
-    certs("revoke", line?.match(/[0-9a-f]{10,}/)?.[0] ?? "", "--addr", first.grpc, "--timeout", "100ms", "--certs");
+    const serial = line?.match(/[0-9a-f]{10,}/)?.[0] ?? "";
+    certs("revoke", serial, "--force", "--addr", first.grpc, "--timeout", "100ms", "--certs");
     return readFileSync(join(authority, "revoked.crl"), "utf8");
   });
   const [cert, secret] = ["crt", "key"].map((kind) => readFileSync(join(authority, `nodes/127.0.0.1/node.${kind}`)));

@@ -73,7 +73,7 @@ func (m *Manifest) NoteLateNodes(cutUs int64, steps []*api.ClockStep) {
 	for _, step := range steps {
 		fromUs := step.FromMs * 1000
 		if _, fast := m.fastSpan(fromUs - 1); fast && step.ToMs < step.FromMs {
-			m.addFast(Span{AfterUs: fromUs - 1, BeforeUs: min(fromUs+leastSlack.Microseconds(), cutUs)})
+			m.addFast(Span{AfterUs: fromUs - 1, BeforeUs: min(fromUs+lateNodesSlack.Microseconds(), cutUs)})
 		}
 	}
 }
@@ -97,6 +97,9 @@ func undoneBy(back *api.ClockStep, earlier []*api.ClockStep) (fromMs, highestMs 
 }
 
 const leastSlack = 5 * time.Second
+
+// lateNodesSlack has as long again for a node's own lead, since one that is within 5 s of the cluster's time dates commits by its clock.
+const lateNodesSlack = 2 * leastSlack
 
 func (m *Manifest) hasMomentsIn(span Span) bool {
 	began := func(c *Copy) bool { return c.FromUs != 0 && c.FromUs < span.BeforeUs }

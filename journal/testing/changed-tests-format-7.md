@@ -94,4 +94,4 @@ A verdict is by reading only, unless it says what was run.
 `sum-takes-two-values-for-none` names both the schedules and the scenario.
 
 **After that review,** the Python and TypeScript tests of revocation lists failed in CI. They make a list by a `certs revoke` that reaches no node, which now needs `--force`, so they give that flag.
-The two `TestNoMomentIsRestored…` tests wait another 5 s for a moment that is restored, and one demands a refusal 9 s after the step instead of 4.
+The two tests of `restore --at` after fast clocks wait another 5 s for a moment that is restored, and one demands a refusal 9 s after the step instead of 4.

@@ -78,3 +78,7 @@ Leads that are not settled:
 - The catalog dates drops, request ids, holds and promotions by the same clock that misdated tokens.
 - Transactions on a hot record, and filtered pages that few rows pass, fell to a third of their capacity or less in overload. Those were seen once, and not repeated.
 - `replicas verify` twice said that a shard was not known to be alike, after an undone drain with mixed versions. 23 more runs did not show it.
+
+**CI on a busy machine.** At 01ed8023, with a load average of 150 to 200, a script lacked its types, chaos lacked a failpoint, and two fault runs answered too few consistent queries. [Those were mended](strict-again.md).
+At 1b9e992c, with a load of about 85, two clients' tests lacked `--force`, and `TestAClusterUpgradesFromFormat5UnderLoadAndCanGoBack` failed. There both peers took n1 for down, with no broken connection, just as `replicas verify` ran, so five of its replicas were not compared.
+That fits a stall of 350 ms, but its log shows nothing, and we have not traced it. Four more runs side by side passed.

@@ -64,9 +64,9 @@ The first run's logins had collapsed before the flood too, so their capacity was
 
 - **Our bound stayed on while the lane was idle.** It went by the delay that a lane pretends to have beside helpless peers. So 5,120 logins that waited for other nodes kept all others out.
   It now goes by the real one (`TestRequestsThatWaitForOtherNodesKeepNoLookupFromAnIdleLane`). That alone did not help: 16 and 12 thousand logins a second, in turn with 22 and 21 before any fix.
-- **A turn of 50 ms has the loop taken over, and the new driver then competed with that turn.** It woke for each request and each reply, and one turn lasted 2.7 s. It now pauses for 2 ms in each cycle
-  (`TestADriverThatStandsInIsNotWokenForEachReplyOfTheLongTurn`). That gave 49, 95 and 41 thousand. But the old program had 84 between them, and the machine was busy, so this shows little.
-  The price is up to 2 ms for what the loop serves beside a blocked turn.
+- **A turn of 50 ms has the loop taken over, and the new driver then competed with that turn.** It woke for each request and each reply, and one turn lasted 2.7 s. We had it pause for 2 ms in each cycle
+  (05c4d890). That gave 49, 95 and 41 thousand. But the old program had 84 between them, and the machine was busy, so this shows little.
+  **It is taken out again,** since [a node stalled](bug-short-stall-fails-replicas-verify.md) in both runs of CI that had it. So on shared CPUs a flood of lookups leaves less than before the bound.
 
 ## What is left
 

@@ -81,6 +81,6 @@ Leads that are not settled:
 
 **CI on a busy machine.** At 01ed8023, with a load average of 150 to 200, a script lacked its types, chaos lacked a failpoint, and two fault runs answered too few consistent queries. [Those were mended](strict-again.md).
 At 1b9e992c, with a load of about 85, two clients' tests lacked `--force`, and `TestAClusterUpgradesFromFormat5UnderLoadAndCanGoBack` failed. There both peers took n1 for down, with no broken connection, just as `replicas verify` ran, so five of its replicas were not compared.
-That fits a stall of 350 ms, but its log shows nothing, and we have not traced it. Four more runs side by side passed.
+That fits a stall of 350 ms, but its log shows nothing, and we have not traced it. Four more runs side by side passed. It [failed again](../bugs/bug-short-stall-fails-replicas-verify.md) at 996acde1, in a fresh clone on an idle machine, where all else passed.
 
 At 1b9e992c and a change of documents, 384 of the 390 outside scripts passed, without their controls. The six that [have stand-ins](stand-ins.md) could not be staged.

@@ -20,6 +20,8 @@ const (
 	maxSpanBytes = 16 << 20
 	spanTime     = 4 * time.Second
 	askInterval  = 500 * time.Millisecond
+	// A node that stalls for a moment counts as down. An operator's check waits this long for it, but only once for each shard.
+	hiccup = 1500 * time.Millisecond
 	// A shard in dispute serves nobody, so it soon looks again whether a voter has returned to decide.
 	disputeRest = 5 * time.Second
 )
@@ -147,9 +149,10 @@ func (k *Checker) gather(c *comparison, now time.Duration) {
 		return
 	}
 	group := k.leader.Applied().Group
+	patient := !c.routine && len(c.from) == 0 && now-c.beganAt < hiccup
 	c.awaited = slices.DeleteFunc(c.awaited, func(m *api.Member) bool {
 		gone := membership.Find(group.Voters, m.Replica) == nil && membership.Find(group.Learners, m.Replica) == nil
-		return gone || !k.leader.CanHash(m.Replica) || now-c.beganAt > checkTimeout
+		return gone || !patient && !k.leader.CanHash(m.Replica) || now-c.beganAt > checkTimeout
 	})
 	if len(c.awaited) == 0 {
 		k.conclude(c, now)

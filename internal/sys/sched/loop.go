@@ -27,9 +27,6 @@ import (
 // A loop is taken over when one of its turns has lasted between once and twice stuckAfter.
 const stuckAfter = 50 * time.Millisecond
 
-// That turn may only be long, as in a flood. If the new driver woke for each request and each reply, it would take the turn's CPU.
-const standInPause = 2 * time.Millisecond
-
 // Sockets are one loop's connections to peers and clients.
 // Poll, Flush and Interrupt must be safe for concurrent use.
 type Sockets interface {
@@ -148,9 +145,7 @@ func (p *Loop) drive(ctx context.Context) {
 		p.slice.Store(int64(cycle + napSlack))
 		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
-		if p.standsIn() {
-			time.Sleep(standInPause) // A nap would keep the processor from that turn.
-		} else if busy {
+		if busy {
 			if left := start + cycle - now; left > 0 {
 				Nap(left)
 			}
@@ -158,11 +153,6 @@ func (p *Loop) drive(ctx context.Context) {
 			p.sleep(&d, now, timeout)
 		}
 	}
-}
-
-// standsIn reports whether a lane is still in the turn for which the loop was taken over.
-func (p *Loop) standsIn() bool {
-	return slices.ContainsFunc(p.lanes, func(l *Lane) bool { return l.inTurn.Load() })
 }
 
 // takePlace confines a loop that has become busy, and moves one that must.

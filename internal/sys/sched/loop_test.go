@@ -215,23 +215,3 @@ func TestWhatArrivesDuringALongTurnSharesItsFlush(t *testing.T) {
 		}
 	}
 }
-
-func TestADriverThatStandsInIsNotWokenForEachReplyOfTheLongTurn(t *testing.T) {
-	long, other, k, _ := run(t)
-	began, ended := make(chan struct{}), make(chan struct{})
-	defer close(ended)
-	long.Post(func() {
-		close(began)
-		<-ended
-	})
-	await(t, "the long turn", began)
-	await(t, "the takeover", k.send(other))
-	start, polls := time.Now(), k.polls.Load()
-	for time.Since(start) < 200*time.Millisecond {
-		(*k.onQueued.Load())()
-		time.Sleep(20 * time.Microsecond)
-	}
-	if polls, most := k.polls.Load()-polls, int32(time.Since(start)/standInPause)+2; polls > most {
-		t.Errorf("it has read the sockets %d times, and not at most %d", polls, most)
-	}
-}

@@ -29,7 +29,7 @@ func (w *walks) checkRefusals(c *checker, x *index) {
 		}
 		c.RefusedCursors++
 		before := givers[len(givers)-1]
-		if !x.wasRemade(before.Sent, op.Done) && !w.mayHaveCrossed(x, op, before.since) {
+		if !x.wasRemade(before.Sent, op.Done) && !w.mayHaveCrossed(x, op, before) {
 			c.violate(Paging, op, "the cursor was refused, though no row can have moved across it since %s, and the index was not made again\n  the page that gave it:\n    %s",
 				seconds(before.since-c.Start), c.describe(before.Op))
 		}
@@ -41,11 +41,11 @@ func (x *index) wasRemade(from, to time.Duration) bool {
 }
 
 // mayHaveCrossed goes by the query's range and not by its filter, of which an index's moves know nothing.
-func (w *walks) mayHaveCrossed(x *index, op *history.Op, since time.Duration) bool {
-	cursor := cursorPosition(op.Search.Cursor)
-	crosses := func(l *life) bool {
+func (w *walks) mayHaveCrossed(x *index, op *history.Op, before *page) bool {
+	cursor, since := cursorPosition(op.Search.Cursor), before.since
+	crosses := func(l *life, until time.Duration) bool {
 		var least, most string
-		l.may(since, op.Done, func(r history.Record) bool {
+		l.may(since, until, func(r history.Record) bool {
 			if e, ok := x.inRange(op.Search, r); ok && least == "" {
 				least, most = e.position, e.position
 			} else if ok {
@@ -58,13 +58,20 @@ func (w *walks) mayHaveCrossed(x *index, op *history.Op, since time.Duration) bo
 	meanwhile := func(m move) bool { return m.latest >= since && m.earliest <= op.Done }
 	moved := false
 	for _, m := range w.moves[x.value(op.Search.Match)] {
-		if moved = moved || meanwhile(m); meanwhile(m) && crosses(m.life) {
+		if moved = moved || meanwhile(m); meanwhile(m) && crosses(m.life, op.Done) {
 			return true
 		}
 	}
 	// An open write may have made a move that nobody saw.
-	if slices.ContainsFunc(x.table.lives, func(l *life) bool { return len(l.open) > 0 && crosses(l) }) {
+	if slices.ContainsFunc(x.table.lives, func(l *life) bool { return len(l.open) > 0 && crosses(l, op.Done) }) {
 		return true
+	}
+	// A check on read during either call may have found a row across the cursor from its entry. It cannot tell that the row was away in between.
+	present := func(r history.Record) bool { _, ok := x.inRange(op.Search, r); return ok }
+	for _, call := range []*history.Op{before.Op, op} {
+		if slices.ContainsFunc(x.table.lives, func(l *life) bool { return l.may(call.Sent, call.Done, present) && crosses(l, call.Done) }) {
+			return true
+		}
 	}
 	count := 0
 	for _, moves := range w.moves {

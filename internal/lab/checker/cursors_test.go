@@ -16,6 +16,10 @@ func TestRefusedCursors(t *testing.T) {
 		first := s.list(100, 101, order(1, 10), order(2, 20)).lag(lag).stopsAt(order(2, 20))
 		return s.list(200, 201).follows(first).fails(history.CursorExpired)
 	}
+	comeBack := func(s *script, at int, to int64) {
+		s.put(at, at+1, with(order(3, 30), "shop", "x")).ok(4)
+		s.put(at+2, at+3, order(3, to)).ok(5)
+	}
 	remade := func(s *script, index string, from, to time.Duration) {
 		s.Remakes = append(s.Remakes, history.Remake{Table: "t", Index: index, From: from * time.Millisecond, To: to * time.Millisecond})
 	}
@@ -30,6 +34,15 @@ func TestRefusedCursors(t *testing.T) {
 		{"a row has moved on one side", Paging, func(s *script) { walk(s, 0); s.put(150, 151, order(3, 25)).ok(4) }},
 		{"a row has crossed afterwards", Paging, func(s *script) { walk(s, 0); s.put(250, 251, order(3, 5)).ok(4) }},
 		{"a row has left for another value", Paging, func(s *script) { walk(s, 0); s.put(150, 151, with(order(3, 5), "shop", "x")).ok(4) }},
+		{"a row has left, and come back across", "", func(s *script) { walk(s, 0); comeBack(s, 150, 5) }},
+		{"a row has come back on its own side", Paging, func(s *script) { walk(s, 0); comeBack(s, 150, 25) }},
+		{"a row has come back across afterwards", Paging, func(s *script) { walk(s, 0); comeBack(s, 250, 5) }},
+		{"a row came back across within the lag", "", func(s *script) { walk(s, 60); comeBack(s, 50, 5) }},
+		{"a row has come back across, and left again before the call", Paging, func(s *script) {
+			walk(s, 0)
+			comeBack(s, 150, 5)
+			s.put(160, 161, with(order(3, 5), "shop", "x")).ok(6)
+		}},
 		{"a row crossed within the lag", "", func(s *script) {
 			walk(s, 60)
 			s.put(2, 3, order(4, 15)).ok(4)

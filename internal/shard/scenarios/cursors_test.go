@@ -127,3 +127,48 @@ func TestACursorIsRefusedByAnotherIndexOfTheSameOrder(t *testing.T) {
 	other.query(rest.CloneVT()).gets(api.Error_INVALID)
 	orders.query(rest).shows("bob", "cat")
 }
+
+// A check on read sees only where a row is now, so it cannot tell this from a move.
+func TestARowThatComesBackAcrossTheCursorEndsAWalkOnlyWhileItsOldEntryStands(t *testing.T) {
+	s, def := begin(t), openOrders()
+	def.CheckOnRead = true
+	orders := s.ready(def)
+	rest := orders.beginWalk()
+	held := s.holdFeeds()
+	s.closeOrder("cat").succeeds()
+	back := s.open("cat", 5).token()
+	orders.query(rest).gets(api.Error_CURSOR_EXPIRED)
+	held.Release()
+	orders.list(back).succeeds()
+	orders.query(rest).shows("bob")
+}
+
+func TestANewLeadersOldEntryEndsNoWalkThatBeganAfterItsRowCameBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*scenario)
+		want      api.Error_Code
+	}{
+		"nothing moves": {func(*scenario) {}, ok},
+		"a row crosses": {func(s *scenario) { s.open("bob", 1).succeeds() }, api.Error_CURSOR_EXPIRED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, def := begin(t), openOrders()
+			def.CheckOnRead = true
+			orders := s.ready(def)
+			orders.beginWalk()
+			s.Run(time.Second)
+			unlogged := s.Hold(commits(orders.shard()))
+			s.closeOrder("cat").succeeds()
+			first := orders.query(&api.QueryRequest{Limit: 2, Tokens: []string{s.open("cat", 5).token()}}).shows("cat", "ann")
+			rest, feeds := &api.QueryRequest{Cursor: first.reply.GetQuery().Cursor}, s.holdFeeds()
+			orders.shard().Crash()
+			unlogged.Steal()
+			orders.shard().Elect()
+			c.meanwhile(s)
+			orders.query(rest).gets(api.Error_UNAVAILABLE)
+			feeds.Release()
+			s.Run(time.Second)
+			orders.query(rest).gets(c.want)
+		})
+	}
+}

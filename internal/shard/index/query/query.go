@@ -322,13 +322,8 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 }
 
 func (s *Server) answerPage(req *shard.Request, p plan, whole page) {
-	var followsOn bool
-	whole.stamp, followsOn = s.stampOf(whole, p)
-	if !followsOn {
-		refusal := schema.CursorCrossed(s.state.Index.Name, len(p.positions) > 0)
-		if refusal.Code == api.Error_NOT_CURRENT {
-			refusal.LagMs = whole.lag.Milliseconds()
-		}
+	var refusal *api.Error
+	if whole.stamp, refusal = s.stampOf(whole, p); refusal != nil {
 		// A leader that has been replaced lacks its successor's moves, and would take that one's cursors for crossed.
 		s.term.Barrier(req, func() { req.Fail(refusal) })
 		return

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/moves"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -18,6 +20,7 @@ import (
 //     the moves of its value have been logged.
 //   - A check on read finds a row in another place than its entry. If that is across the page's own cursor, the page fails.
 //     If it is across a cursor that the page gives out, the page is right, and that cursor says that it was crossed.
+//     A check cannot tell a move from a row that has left the value and come back, so that counts too.
 
 // walkPart is what one bucket knows of the moves that bear on a walk. It is zero if no row of the value has ever moved.
 type walkPart struct {
@@ -55,10 +58,10 @@ func (sc *scan) deliver(pg page) {
 	sc.done(pg)
 }
 
-// stampOf returns the stamp for a whole page's cursors, or false if the page's own cursor may have been crossed.
-func (s *Server) stampOf(pg page, p plan) (stamp schema.Stamp, ok bool) {
+// stampOf returns the stamp for a whole page's cursors, or a refusal if the page's own cursor may have been crossed.
+func (s *Server) stampOf(pg page, p plan) (stamp schema.Stamp, _ *api.Error) {
 	if !p.Exact() {
-		return stamp, true
+		return stamp, nil
 	}
 	seed := s.state.MoveSeed()
 	stamp.Digest = seed
@@ -74,7 +77,19 @@ func (s *Server) stampOf(pg page, p plan) (stamp schema.Stamp, ok bool) {
 	for i, w := range pg.otherWalks {
 		add(1+i, w)
 	}
-	return stamp, !crossed && (p.FollowsOn(seed+passed) || s.state.GaveUnstampedCursors() && p.FollowsOn(passed))
+	switch fits := p.FollowsOn(seed+passed) || s.state.GaveUnstampedCursors() && p.FollowsOn(passed); {
+	case fits && !crossed:
+		return stamp, nil
+	case fits && pg.lag == freshness.Unknown:
+		// No move on record has crossed it. Until a new leader has heard from its sources, it may still have the
+		// old entry of a row that left and came back before the cursor's page. A check takes that for a move.
+		return stamp, api.Errorf(api.Error_UNAVAILABLE, "index %q cannot yet tell whether a row has crossed the cursor; try again, or begin again without it", s.state.Index.Name)
+	}
+	refusal := schema.CursorCrossed(s.state.Index.Name, len(p.positions) > 0)
+	if refusal.Code == api.Error_NOT_CURRENT {
+		refusal.LagMs = pg.lag.Milliseconds()
+	}
+	return stamp, refusal
 }
 
 // confirmCursor is Entries.Confirm for a page that may be given a cursor.

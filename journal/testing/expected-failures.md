@@ -25,6 +25,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two machines are paused with their clocks | `TestAPausedMajorityCannotTellThatFromASilentThird` | |
 | A `ClientRequestToken` for other tables | A case of `TestTheGoSDK` | |
 | An import is resumed late | `TestAnImportThatIsResumedLateGoesByItsRecords` | |
+| The segments of an inexact scan | `TestTheSegmentsOfAnIndexHaveARowThatHasJustChangedItsValue` | An index of several shards |
 | Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
 | Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |
 | A jump that looks like a correction, or that the catalog has missed | `TestAJumpThatIsNeverSetRightLooksLikeACorrection`, `TestAJumpThatIsOverBeforeTheCatalogReturnsIsKept` | A jump with a long power cut |

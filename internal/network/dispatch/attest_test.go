@@ -3,10 +3,12 @@ package dispatch
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -28,28 +30,21 @@ type attestingShard struct {
 
 const attestedShard = 5
 
-func newAttestingShard(t *testing.T, prepare ...func(*Dispatcher)) *attestingShard {
-	s := &attestingShard{Dispatcher: New(Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}})}
+// newAttestingShard needs a bubble. On a real clock, a stall of the machine would make sound followers seem late.
+func newAttestingShard(t *testing.T) *attestingShard {
+	s := &attestingShard{}
+	s.Dispatcher = New(Config{Dial: func(_ context.Context, address string) (net.Conn, error) {
+		near, far, err := bubblePair()
+		if err == nil {
+			go s.serve(api.NodeID(address[0]-'0'), far)
+		}
+		return near, err
+	}})
 	t.Cleanup(s.Close)
-	for _, step := range prepare {
-		step(s.Dispatcher)
-	}
 	delta := &api.Delta{Version: 1, Format: version.Format6, Shards: []*api.Shard{{Id: attestedShard, PreferredLeader: 1}}}
 	for id := api.NodeID(1); id <= 3; id++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { listener.Close() })
-		go func() {
-			if conn, err := listener.Accept(); err == nil {
-				s.serve(id, conn)
-			}
-		}()
 		s.terms[id].Store(7)
-		delta.Nodes = append(delta.Nodes, &api.Node{Id: id, Address: listener.Addr().String()})
+		delta.Nodes = append(delta.Nodes, &api.Node{Id: id, Address: fmt.Sprint(id)})
 		delta.Shards[0].Members = append(delta.Shards[0].Members, &api.Member{Node: id, Replica: api.ReplicaID(id)})
 	}
 	s.salt = 1 // It asks node 2 first.
@@ -57,8 +52,8 @@ func newAttestingShard(t *testing.T, prepare ...func(*Dispatcher)) *attestingSha
 	if s.ask(t) {
 		t.Fatal("a follower was asked before its link was open")
 	}
-	for s.link(2).open.Load() == nil || s.link(3).open.Load() == nil {
-		time.Sleep(time.Millisecond)
+	if synctest.Wait(); s.link(2).open.Load() == nil || s.link(3).open.Load() == nil {
+		t.Fatal("the followers' links are not open")
 	}
 	return s
 }
@@ -116,27 +111,11 @@ func (s *attestingShard) ask(t *testing.T) (underProviso bool) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	synctest.Wait() // The followers have then counted their questions.
 	return reply.Query.StoppedEarly
 }
 
-// endRests reports whether the followers were being spared, as they are for seconds after both have seemed late once.
-func (s *attestingShard) endRests() bool {
-	return s.link(2).restsUntil.Swap(0)|s.link(3).restsUntil.Swap(0) != 0
-}
-
-// eventually allows for a machine that is so busy that a follower seems late.
-func (s *attestingShard) eventually(t *testing.T) bool {
-	for range 3 {
-		if s.ask(t) {
-			return true
-		}
-		s.endRests()
-	}
-	return false
-}
-
 func TestAnAnswerUnderAProvisoStandsOnlyIfAFollowerBearsItOut(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		second, third int64
 		stands        bool
@@ -150,35 +129,15 @@ func TestAnAnswerUnderAProvisoStandsOnlyIfAFollowerBearsItOut(t *testing.T) {
 		"one knows better, one is mute": {8, -1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newAttestingShard(t)
-			s.terms[2].Store(c.second)
-			s.terms[3].Store(c.third)
-			if stands := s.eventually(t); stands != c.stands {
-				t.Errorf("the answer stands: %v", stands)
-			}
+			inBubble(t, func(t *testing.T) {
+				s := newAttestingShard(t)
+				s.terms[2].Store(c.second)
+				s.terms[3].Store(c.third)
+				if stands := s.ask(t); stands != c.stands {
+					t.Errorf("the answer stands: %v", stands)
+				}
+			})
 		})
-	}
-}
-
-func TestAFollowerThatWasLateIsNotAskedFirstAgain(t *testing.T) {
-	t.Parallel()
-	const queries = 100
-	s := newAttestingShard(t)
-	s.terms[2].Store(-1)
-	rests := 0
-	for range queries {
-		if stood, rested := s.ask(t), s.endRests(); stood && rested {
-			t.Fatal("a rest began though the answer stood")
-		} else if rested { // A stall of the machine has made the other seem late too.
-			rests++
-		}
-	}
-	if rests > queries/10 {
-		t.Errorf("%d queries gave up on both followers", rests)
-	}
-	if late, other := s.asked[2].Load(), s.asked[3].Load(); late == 0 || late > queries/2 || other < queries/2 {
-		t.Errorf("the mute follower was asked %d times, and the other %d", late, other)
 	}
 }
 
@@ -227,39 +186,40 @@ func TestAnInquiryDoesNotAdoptItsNodesLaterView(t *testing.T) {
 }
 
 func TestQueriesDoNotEachRunTwiceBesideFollowersThatAreLate(t *testing.T) {
-	t.Parallel()
-	const queries = 100
-	s := newAttestingShard(t)
-	s.terms[2].Store(0)
-	s.terms[3].Store(0)
-	for range queries {
-		s.ask(t)
-	}
-	if asked := s.asked[2].Load() + s.asked[3].Load(); asked == 0 || asked > queries/2 {
-		t.Errorf("%d queries asked for %d attestations that did not come", queries, asked)
-	}
+	inBubble(t, func(t *testing.T) {
+		const queries = 100
+		s := newAttestingShard(t)
+		s.terms[2].Store(0)
+		s.terms[3].Store(0)
+		for range queries {
+			s.ask(t)
+		}
+		if asked := s.asked[2].Load() + s.asked[3].Load(); asked != 2 {
+			t.Errorf("%d queries asked for %d attestations that did not come", queries, asked)
+		}
+	})
 }
 
 // If the inquiry served another query by then, an attestation from before that query began would count for it.
 func TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt(t *testing.T) {
-	t.Parallel()
-	s := newAttestingShard(t)
-	s.terms[2].Store(-1)
-	s.ask(t)
-	for held := 1; held > 0; time.Sleep(attestationPatience) {
-		s.timer.held.mu.Lock()
-		held = len(s.timer.held.open)
-		s.timer.held.mu.Unlock()
-	}
-	l := s.link(2)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.owed.inquiries != 1 {
-		t.Fatalf("%d inquiries wait for the silent follower", l.owed.inquiries)
-	}
-	for w := range l.owed.all() {
-		if holders := w.inquiry.holders.Load(); holders < 1 {
-			t.Errorf("the inquiry has %d holders", holders)
+	inBubble(t, func(t *testing.T) {
+		s := newAttestingShard(t)
+		s.terms[2].Store(-1)
+		s.ask(t)
+		time.Sleep(2 * attestationPatience)
+		if synctest.Wait(); len(s.timer.held.open) > 0 {
+			t.Fatal("the timer still holds the inquiry")
 		}
-	}
+		l := s.link(2)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.owed.inquiries != 1 {
+			t.Fatalf("%d inquiries wait for the silent follower", l.owed.inquiries)
+		}
+		for w := range l.owed.all() {
+			if holders := w.inquiry.holders.Load(); holders != 1 {
+				t.Errorf("the inquiry has %d holders", holders)
+			}
+		}
+	})
 }

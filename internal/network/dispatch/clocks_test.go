@@ -17,6 +17,12 @@ func (s *attestingShard) timed(shown time.Duration) {
 	s.bound.Store(int64(shown))
 }
 
+// endRests has the next query ask the followers again, though the last one has given up on both.
+func (s *attestingShard) endRests() {
+	s.link(2).restsUntil.Store(0)
+	s.link(3).restsUntil.Store(0)
+}
+
 // The fake clocks stand still, so one that is to pass for running is given a lead.
 const ran, stopped = 20 * time.Minute, 10*time.Minute - 4*time.Second
 
@@ -27,39 +33,48 @@ func newUntimedShard(t *testing.T, login bool) *attestingShard {
 }
 
 func TestALoginRestsOnNoAttesterWhoseClockTheCallerCannotTime(t *testing.T) {
-	t.Parallel()
-	if newUntimedShard(t, true).ask(t) {
-		t.Error("the answer stands")
-	}
+	inBubble(t, func(t *testing.T) {
+		if newUntimedShard(t, true).ask(t) {
+			t.Error("the answer stands")
+		}
+	})
 }
 
 func TestAnAnswerStandsOnlyIfItsAttestersClockHasKeptUpWithTheCallers(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		login bool
 		shown time.Duration
 	}{"a login": {true, ran}, "a page": {false, ran}, "a login after a pause": {true, stopped}, "a page after a pause": {false, stopped}} {
 		t.Run(name, func(t *testing.T) {
-			s := newUntimedShard(t, c.login)
-			s.timed(c.shown)
-			paused := c.shown == stopped
-			if stands := s.eventually(t); stands == paused {
-				t.Errorf("the answer stands: %v", stands)
-			}
-			if n := s.consistent.Load(); n > 0 != (paused && !c.login) {
-				t.Errorf("%d consistent pages were asked for", n)
-			}
+			inBubble(t, func(t *testing.T) {
+				s := newUntimedShard(t, c.login)
+				s.timed(c.shown)
+				paused := c.shown == stopped
+				for range 3 {
+					if stands := s.ask(t); stands == paused {
+						t.Errorf("the answer stands: %v", stands)
+					}
+					s.endRests()
+				}
+				if n := s.consistent.Load(); n > 0 != (paused && !c.login) {
+					t.Errorf("%d consistent pages were asked for", n)
+				}
+			})
 		})
 	}
 }
 
 // The leader's round would go by the other follower, which may have been paused with it.
 func TestAPageIsAskedForAgainAsConsistentIfAFollowerShowsThatItsLeaderWasPaused(t *testing.T) {
-	t.Parallel()
-	s := newUntimedShard(t, false)
-	s.timed(ran)
-	s.bound.Add(-int64(time.Minute))
-	if s.eventually(t) || s.consistent.Load() == 0 {
-		t.Errorf("%d consistent pages were asked for", s.consistent.Load())
-	}
+	inBubble(t, func(t *testing.T) {
+		s := newUntimedShard(t, false)
+		s.timed(ran)
+		s.bound.Add(-int64(time.Minute))
+		for range 3 {
+			if s.ask(t) || s.consistent.Load() == 0 {
+				t.Errorf("%d consistent pages were asked for", s.consistent.Load())
+			}
+			s.endRests()
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -42,12 +41,6 @@ func ordersWith(status string) *api.Table {
 		}}
 	}
 	return t
-}
-
-// emptyPools keeps the channel of a pooled call from passing into or out of another test's synctest bubble.
-func emptyPools() {
-	runtime.GC()
-	runtime.GC()
 }
 
 func newShop(t *testing.T, format uint32) *shop {

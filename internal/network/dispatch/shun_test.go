@@ -1,61 +1,40 @@
 package dispatch
 
 import (
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/router"
 )
 
-// endWaitsFor stands in for the timer, but only for the inquiries that wait for one node as their first.
-func (s *attestingShard) endWaitsFor(node api.NodeID) {
-	s.timer.held.mu.Lock()
-	open := slices.Clone(s.timer.held.open)
-	s.timer.held.mu.Unlock()
-	for _, q := range open {
-		q.mu.Lock()
-		waits, dueAt := q.call != nil && q.asked == 1 && q.followers[0].Node == node, q.dueAt
-		q.mu.Unlock()
-		if waits {
-			q.tick(dueAt)
-		}
-	}
-}
-
-// The dispatcher's timer never fires. So no stall of the machine makes the sound follower late, and no query may give up.
 func TestAMuteFollowerCostsOneQuestionAndNoAnswer(t *testing.T) {
-	t.Parallel()
-	const queries, shunned = 100, 5 * time.Second
-	s := newAttestingShard(t, func(d *Dispatcher) { d.timer.timer = time.AfterFunc(router.Never, func() {}) })
-	s.terms[2].Store(-1)
-	to := func(*topology.View) (target, error) { return target{shard: attestedShard, attested: true}, nil }
-	began := time.Now()
-	for i := range queries {
-		stood := make(chan bool, 1)
-		go func() {
-			k := s.newCall()
-			k.request.Query = &api.QueryRequest{}
-			reply, err := k.do(t.Context(), to)
-			stood <- err == nil && reply.Query.StoppedEarly
-		}()
-		for deadline := time.Now().Add(time.Minute); len(stood) == 0; time.Sleep(100 * time.Microsecond) {
-			if s.endWaitsFor(2); time.Now().After(deadline) {
-				t.Fatalf("query %d waits, though one follower is sound", i)
+	inBubble(t, func(t *testing.T) {
+		const queries = 100
+		s := newAttestingShard(t)
+		s.terms[2].Store(-1)
+		for i := range queries {
+			if !s.ask(t) || s.link(2).restsUntil.Load()|s.link(3).restsUntil.Load() != 0 {
+				t.Fatalf("query %d gave up on both followers", i)
 			}
 		}
-		if !<-stood || s.endRests() {
-			t.Fatalf("query %d gave up on both followers", i)
+		if mute, other := s.asked[2].Load(), s.asked[3].Load(); mute != 1 || other != queries {
+			t.Errorf("the mute follower was asked %d times, and the other %d", mute, other)
 		}
-	}
-	// The mute one may be slow to count its question.
-	for deadline := time.Now().Add(time.Minute); s.asked[2].Load() == 0 && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-	most := 1 + int64(time.Since(began)/shunned)
-	if mute, other := s.asked[2].Load(), s.asked[3].Load(); mute == 0 || mute > most || other != queries {
-		t.Errorf("the mute follower was asked %d times, and the other %d", mute, other)
-	}
+	})
+}
+
+func TestAFollowerThatWasLateIsNotAskedFirstAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := newAttestingShard(t)
+		s.terms[2].Store(-1)
+		s.ask(t)
+		s.terms[2].Store(7)
+		for _, step := range []struct {
+			pause time.Duration
+			asked int64
+		}{{0, 1}, {4 * time.Second, 1}, {2 * time.Second, 2}} {
+			time.Sleep(step.pause)
+			if stands := s.ask(t); !stands || s.asked[2].Load() != step.asked {
+				t.Errorf("after %v more it has been asked %d times, and the answer stands: %v", step.pause, s.asked[2].Load(), stands)
+			}
+		}
+	})
 }

@@ -11,15 +11,21 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 )
 
 // withAndWithoutALoop runs a test for both ways in which callbacks are run.
 func withAndWithoutALoop(t *testing.T, test func(t *testing.T, f *fake, dial func(Config) *Client)) {
-	t.Run("goroutines", func(t *testing.T) {
+	bubble.Run(t, "goroutines", func(t *testing.T) {
 		f := newFake(t)
 		test(t, f, f.dial)
 	})
 	t.Run("loop", func(t *testing.T) {
+		// A loop waits in the kernel, so its clock is real. No call may count as slow because the machine has stalled.
+		usual := router.ClientPolicy
+		t.Cleanup(func() { router.ClientPolicy = usual })
+		router.ClientPolicy.SlowAfter = time.Hour
 		loop, f := newLoop(t), newFake(t)
 		var turning sync.WaitGroup
 		turning.Go(func() {

@@ -12,69 +12,78 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 )
 
 func TestRemembersTheLeader(t *testing.T) {
-	f := newFake(t)
-	f.answer = ledBy(3)
-	c := f.dial(patient)
-	for range 5 {
-		reply, err := c.Write(t.Context(), put())
-		if err != nil || reply.Version != 3 {
-			t.Fatal(reply, err)
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.answer = ledBy(3)
+		c := f.dial(patient)
+		for range 5 {
+			reply, err := c.Write(t.Context(), put())
+			if err != nil || reply.Version != 3 {
+				t.Fatal(reply, err)
+			}
 		}
-	}
-	if tries := len(f.requests()); tries != 6 {
-		t.Errorf("five writes took %d tries", tries)
-	}
-	if first := f.requests()[0]; first.node != 1 || first.Write.Retry {
-		t.Errorf("the first try was %v", first)
-	}
+		if tries := len(f.requests()); tries != 6 {
+			t.Errorf("five writes took %d tries", tries)
+		}
+		if first := f.requests()[0]; first.node != 1 || first.Write.Retry {
+			t.Errorf("the first try was %v", first)
+		}
+	})
 }
 
 func TestAClientWhoseClockIsWrongDrawsIDsByTheClusters(t *testing.T) {
-	f, told := newFake(t), time.Now().Add(-time.Hour)
-	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
-		if schema.RequestID(req.Write.RequestId).Millis() > told.Add(time.Hour/2).UnixMilli() {
-			return &api.NativeReply{Error: &api.Error{Code: api.Error_INVALID, ClusterTimeMs: told.UnixMilli()}}
+	bubble.Test(t, func(t *testing.T) {
+		f, told := newFake(t), time.Now().Add(-time.Hour)
+		f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+			if schema.RequestID(req.Write.RequestId).Millis() > told.Add(time.Hour/2).UnixMilli() {
+				return &api.NativeReply{Error: &api.Error{Code: api.Error_INVALID, ClusterTimeMs: told.UnixMilli()}}
+			}
+			return ledBy(1)(node, req)
 		}
-		return ledBy(1)(node, req)
-	}
-	c, own := f.dial(patient), put()
-	for range 2 {
-		if _, err := c.Write(t.Context(), put()); err != nil {
-			t.Error(err)
+		c, own := f.dial(patient), put()
+		for range 2 {
+			if _, err := c.Write(t.Context(), put()); err != nil {
+				t.Error(err)
+			}
 		}
-	}
-	own.RequestId = NewRequestID()
-	if _, err := c.Write(t.Context(), own); !errors.Is(err, ErrInvalid) || len(f.requests()) != 4 {
-		t.Errorf("under the caller's own id: %v, after %d tries in all", err, len(f.requests()))
-	}
+		own.RequestId = NewRequestID()
+		if _, err := c.Write(t.Context(), own); !errors.Is(err, ErrInvalid) || len(f.requests()) != 4 {
+			t.Errorf("under the caller's own id: %v, after %d tries in all", err, len(f.requests()))
+		}
+	})
 }
 
 func TestTheFirstWriteByAFastClockOutlivesAFailover(t *testing.T) {
-	f := newFake(t)
-	f.told = time.Now().Add(-time.Hour)
-	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
-		switch {
-		case !req.Write.Retry:
-			return &api.NativeReply{Error: &api.Error{Code: api.Error_OUTCOME_UNKNOWN}}
-		case schema.RequestID(req.Write.RequestId).Millis() > f.told.Add(time.Hour/2).UnixMilli():
-			return &api.NativeReply{Error: &api.Error{Code: api.Error_INVALID, ClusterTimeMs: f.told.UnixMilli()}}
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.told = time.Now().Add(-time.Hour)
+		f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+			switch {
+			case !req.Write.Retry:
+				return &api.NativeReply{Error: &api.Error{Code: api.Error_OUTCOME_UNKNOWN}}
+			case schema.RequestID(req.Write.RequestId).Millis() > f.told.Add(time.Hour/2).UnixMilli():
+				return &api.NativeReply{Error: &api.Error{Code: api.Error_INVALID, ClusterTimeMs: f.told.UnixMilli()}}
+			}
+			return ledBy(1)(node, req)
 		}
-		return ledBy(1)(node, req)
-	}
-	if _, err := f.dial(patient).Write(t.Context(), put()); err != nil {
-		t.Error(err)
-	}
+		if _, err := f.dial(patient).Write(t.Context(), put()); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAClientDoesNotFollowAFastClusterUnasked(t *testing.T) {
-	f := newFake(t)
-	f.told = time.Now().Add(time.Hour)
-	if ahead := time.Until(f.dial(patient).Now()); ahead > time.Minute {
-		t.Errorf("its ids are %v ahead", ahead)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.told = time.Now().Add(time.Hour)
+		if ahead := time.Until(f.dial(patient).Now()); ahead > time.Minute {
+			t.Errorf("its ids are %v ahead", ahead)
+		}
+	})
 }
 
 func TestLostWriteIsRetriedUnderItsID(t *testing.T) {
@@ -83,7 +92,7 @@ func TestLostWriteIsRetriedUnderItsID(t *testing.T) {
 		"frozen":  func(f *fake) { f.with(func() { f.frozen[1] = true }) },
 		"cut off": func(*fake) {}, // It answers pings, but can commit nothing.
 	} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			f := newFake(t)
 			leader := api.NodeID(1)
 			f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
@@ -119,43 +128,47 @@ func TestLostWriteIsRetriedUnderItsID(t *testing.T) {
 }
 
 func TestWaitingCallsTakeTurns(t *testing.T) {
-	f := newFake(t)
-	f.frozen[1] = true
-	c := f.dial(Config{})
-	const calls = 500
-	began := time.Now()
-	var readers sync.WaitGroup
-	for range calls {
-		readers.Go(func() {
-			if _, err := c.Get(t.Context(), get()); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	f.await("all wait, and some have asked", func() bool { return len(f.requests()) >= calls+10 })
-	asked := len(f.requests()) - calls
-	// A turn asks two followers, and comes every 5 ms at most.
-	if most := 2 * (1 + int(time.Since(began)/(5*time.Millisecond))); asked > most {
-		t.Errorf("the followers were asked %d times, and %d is the most", asked, most)
-	}
-	f.with(func() { f.answer = ledBy(2) })
-	readers.Wait()
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.frozen[1] = true
+		c := f.dial(Config{})
+		const calls = 500
+		began := time.Now()
+		var readers sync.WaitGroup
+		for range calls {
+			readers.Go(func() {
+				if _, err := c.Get(t.Context(), get()); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		f.await("all wait, and some have asked", func() bool { return len(f.requests()) >= calls+10 })
+		asked := len(f.requests()) - calls
+		// A turn asks two followers, and comes every 5 ms at most.
+		if most := 2 * (1 + int(time.Since(began)/(5*time.Millisecond))); asked > most {
+			t.Errorf("the followers were asked %d times, and %d is the most", asked, most)
+		}
+		f.with(func() { f.answer = ledBy(2) })
+		readers.Wait()
+	})
 }
 
 func TestUniqueLookupNeedsNoElection(t *testing.T) {
-	f := newFake(t)
-	f.frozen[1] = true
-	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply { return served(node) }
-	c := f.dial(Config{})
-	if _, err := c.Query(t.Context(), query("u")); err != nil {
-		t.Fatal(err)
-	}
-	// A follower's hit must not make it pass for the leader, so the next lookup goes to the leader too.
-	if _, err := c.Query(t.Context(), query("u")); err != nil {
-		t.Fatal(err)
-	}
-	f.await("the leader has both", func() bool {
-		return len(slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node != 1 })) == 2
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.frozen[1] = true
+		f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply { return served(node) }
+		c := f.dial(Config{})
+		if _, err := c.Query(t.Context(), query("u")); err != nil {
+			t.Fatal(err)
+		}
+		// A follower's hit must not make it pass for the leader, so the next lookup goes to the leader too.
+		if _, err := c.Query(t.Context(), query("u")); err != nil {
+			t.Fatal(err)
+		}
+		f.await("the leader has both", func() bool {
+			return len(slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node != 1 })) == 2
+		})
 	})
 }
 
@@ -176,7 +189,7 @@ func TestWhatEndsAWrite(t *testing.T) {
 		"nor overload":                 {false, []*api.NativeReply{unknown, refusal(api.Error_OVERLOADED, false)}, ErrOutcomeUnknown},
 		"nor after the caller's doubt": {true, []*api.NativeReply{refusal(api.Error_CONDITION_FAILED, false)}, ErrOutcomeUnknown},
 	} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			f := newFake(t)
 			next := 0
 			f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
@@ -200,7 +213,7 @@ func TestWhatEndsAWrite(t *testing.T) {
 }
 
 func TestDeadline(t *testing.T) {
-	t.Run("a write that nobody received is unavailable", func(t *testing.T) {
+	bubble.Run(t, "a write that nobody received is unavailable", func(t *testing.T) {
 		f := newFake(t)
 		c := f.dial(patient)
 		for _, server := range f.servers {
@@ -209,7 +222,7 @@ func TestDeadline(t *testing.T) {
 		_, err := c.Write(within(t, time.Second), put())
 		wantError(t, err, ErrUnavailable)
 	})
-	t.Run("a write that is unanswered is unknown, and a read is unavailable", func(t *testing.T) {
+	bubble.Run(t, "a write that is unanswered is unknown, and a read is unavailable", func(t *testing.T) {
 		f := newFake(t)
 		f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
 		c := f.dial(Config{})
@@ -218,7 +231,7 @@ func TestDeadline(t *testing.T) {
 		_, err = c.Get(within(t, 300*time.Millisecond), get())
 		wantError(t, err, ErrUnavailable)
 	})
-	t.Run("the shard gives up first, and within minutes", func(t *testing.T) {
+	bubble.Run(t, "the shard gives up first, and within minutes", func(t *testing.T) {
 		f := newFake(t)
 		c := f.dial(patient)
 		for _, timeout := range []time.Duration{10 * time.Second, time.Hour} {
@@ -232,43 +245,47 @@ func TestDeadline(t *testing.T) {
 }
 
 func TestCancelAndClose(t *testing.T) {
-	f := newFake(t)
-	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
-	c := f.dial(patient)
-	ctx, cancel := context.WithCancel(t.Context())
-	results := make(chan error)
-	for _, ctx := range []context.Context{ctx, t.Context()} {
-		go func() {
-			_, err := c.Write(ctx, put())
-			results <- err
-		}()
-	}
-	f.await("the leader has both", func() bool {
-		return len(slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node != 1 })) == 2
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { return nil }
+		c := f.dial(patient)
+		ctx, cancel := context.WithCancel(t.Context())
+		results := make(chan error)
+		for _, ctx := range []context.Context{ctx, t.Context()} {
+			go func() {
+				_, err := c.Write(ctx, put())
+				results <- err
+			}()
+		}
+		f.await("the leader has both", func() bool {
+			return len(slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node != 1 })) == 2
+		})
+		cancel()
+		err := <-results
+		wantError(t, err, ErrOutcomeUnknown)
+		wantError(t, err, context.Canceled)
+		c.Close()
+		wantError(t, <-results, ErrOutcomeUnknown)
+		_, err = c.Write(t.Context(), put())
+		wantError(t, err, ErrUnavailable)
 	})
-	cancel()
-	err := <-results
-	wantError(t, err, ErrOutcomeUnknown)
-	wantError(t, err, context.Canceled)
-	c.Close()
-	wantError(t, <-results, ErrOutcomeUnknown)
-	_, err = c.Write(t.Context(), put())
-	wantError(t, err, ErrUnavailable)
 }
 
 func TestRecordsOfOneReplyDoNotOverlap(t *testing.T) {
-	f := newFake(t)
-	f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply {
-		return &api.NativeReply{Query: &api.QueryReply{Records: [][]byte{key(1), key(2)}}}
-	}
-	reply, err := f.dial(patient).Query(t.Context(), query("x"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	_ = append(reply.Records[0], "more"...)
-	if !bytes.Equal(reply.Records[1], key(2)) {
-		t.Error("an append to one record changed the next")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply {
+			return &api.NativeReply{Query: &api.QueryReply{Records: [][]byte{key(1), key(2)}}}
+		}
+		reply, err := f.dial(patient).Query(t.Context(), query("x"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = append(reply.Records[0], "more"...)
+		if !bytes.Equal(reply.Records[1], key(2)) {
+			t.Error("an append to one record changed the next")
+		}
+	})
 }
 
 // BenchmarkWrite's time includes the fake nodes'.
@@ -288,71 +305,77 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func TestLeaderOutOfReachIsAskedByWayOfAFollower(t *testing.T) {
-	f := newFake(t)
-	f.frozen[1] = true // To this client only: the followers go on naming it.
-	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
-		if req.NextHop == 1 {
-			return served(node)
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.frozen[1] = true // To this client only: the followers go on naming it.
+		f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+			if req.NextHop == 1 {
+				return served(node)
+			}
+			return ledBy(1)(node, req)
 		}
-		return ledBy(1)(node, req)
-	}
-	c := f.dial(Config{})
-	servedBy := func() api.LSN {
-		reply, err := c.Write(t.Context(), put())
-		if err != nil {
-			t.Fatal(err)
+		c := f.dial(Config{})
+		servedBy := func() api.LSN {
+			reply, err := c.Write(t.Context(), put())
+			if err != nil {
+				t.Fatal(err)
+			}
+			return reply.Version
 		}
-		return reply.Version
-	}
-	if node := servedBy(); node == 1 {
-		t.Fatal("the leader was reached")
-	}
-	f.with(func() { f.frozen[1] = false })
-	f.await("the client goes straight to the leader again", func() bool { return servedBy() == 1 })
+		if node := servedBy(); node == 1 {
+			t.Fatal("the leader was reached")
+		}
+		f.with(func() { f.frozen[1] = false })
+		f.await("the client goes straight to the leader again", func() bool { return servedBy() == 1 })
+	})
 }
 
 func TestALookupGoesToTheLeaderThatAFollowersAnswerNames(t *testing.T) {
-	f := newFake(t)
-	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
-		reply := served(node)
-		if node != 3 {
-			reply.Leader = 3
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
+			reply := served(node)
+			if node != 3 {
+				reply.Leader = 3
+			}
+			return reply
 		}
-		return reply
-	}
-	c := f.dial(patient)
-	for id := range 20 {
-		req := query("u")
-		req.Match, _ = document(Fields{"id": id})
-		if _, err := c.Query(t.Context(), req); err != nil {
-			t.Fatal(err)
+		c := f.dial(patient)
+		for id := range 20 {
+			req := query("u")
+			req.Match, _ = document(Fields{"id": id})
+			if _, err := c.Query(t.Context(), req); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if elsewhere := slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node == 3 }); len(elsewhere) != 1 {
-		t.Errorf("%d lookups went to followers, want only the first", len(elsewhere))
-	}
+		if elsewhere := slices.DeleteFunc(f.requests(), func(s seen) bool { return s.node == 3 }); len(elsewhere) != 1 {
+			t.Errorf("%d lookups went to followers, want only the first", len(elsewhere))
+		}
+	})
 }
 
 func TestFollowersShareUniqueLookupsAndLeaveMissesToTheLeader(t *testing.T) {
-	f := newFake(t)
-	f.catalog.Tables[0].Indexes[0].Definition.CheckOnRead = true
-	f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
-		if node == 3 {
-			return notLeader(0)
+	bubble.Test(t, func(t *testing.T) {
+		f := newFake(t)
+		f.catalog.Tables[0].Indexes[0].Definition.CheckOnRead = true
+		f.answer = func(node api.NodeID, _ *api.NativeRequest) *api.NativeReply {
+			if node == 3 {
+				return notLeader(0)
+			}
+			return served(node)
 		}
-		return served(node)
-	}
-	c := f.dial(patient)
-	for id := range 100 {
-		req := query("u")
-		req.Match, _ = document(Fields{"id": id})
-		if _, err := c.Query(t.Context(), req); err != nil {
-			t.Fatal(err)
+		c := f.dial(patient)
+		for id := range 100 {
+			req := query("u")
+			req.Match, _ = document(Fields{"id": id})
+			if _, err := c.Query(t.Context(), req); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	for node := range f.servers {
-		if !slices.ContainsFunc(f.requests(), func(s seen) bool { return s.node == node }) {
-			t.Errorf("node %d was never asked", node)
+		for node := range f.servers {
+			if !slices.ContainsFunc(f.requests(), func(s seen) bool { return s.node == node }) {
+				t.Errorf("node %d was never asked", node)
+			}
 		}
-	}
+	})
 }

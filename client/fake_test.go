@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -37,7 +37,11 @@ type fake struct {
 	testing.TB
 	servers map[api.NodeID]*grpc.Server
 
-	mu sync.Mutex
+	// dialer is nil outside a bubble.
+	dialer func(context.Context, string) (net.Conn, error)
+
+	// lock guards the rest. An answer may sleep under it, and a bubble's time would not pass while others wait for a mutex.
+	lock chan struct{}
 	// catalog is what its leader has, and copied what the nodes have heard.
 	catalog, copied *api.Delta
 	catalogDown     bool
@@ -68,7 +72,7 @@ type seen struct {
 }
 
 func newFake(t testing.TB) *fake {
-	f := &fake{TB: t, servers: map[api.NodeID]*grpc.Server{}, frozen: map[api.NodeID]bool{}, answer: ledBy(1)}
+	f := &fake{TB: t, servers: map[api.NodeID]*grpc.Server{}, frozen: map[api.NodeID]bool{}, answer: ledBy(1), lock: make(chan struct{}, 1)}
 	f.welcome = func(*api.NativeHello) *api.NativeReply { return &api.NativeReply{} }
 	index := func(build api.BuildID, name string, unique bool) *api.Index {
 		return &api.Index{
@@ -83,8 +87,13 @@ func newFake(t testing.TB) *fake {
 	for shard := api.ShardID(2); shard <= 9; shard++ {
 		f.catalog.Shards = append(f.catalog.Shards, &api.Shard{Id: shard, PreferredLeader: 1, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}})
 	}
+	listen := func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
+	if bubble.Inside() {
+		network := &bubble.Network{}
+		f.dialer, listen = network.Dial, func() (net.Listener, error) { return network.Listen(), nil }
+	}
 	for id := api.NodeID(1); id <= 3; id++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := listen()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -100,12 +109,12 @@ func newFake(t testing.TB) *fake {
 	return f
 }
 
-// patient is for tests that count tries: no node is suspected, however slow the machine.
+// patient suspects no node. A call that takes 150 ms still brings further tries, so only a test in a bubble may count those.
 var patient = Config{Silence: time.Hour}
 
 func (f *fake) dial(config Config) *Client {
 	f.Helper()
-	config.Timeout = 20 * time.Second
+	config.Timeout, config.Dialer = 20*time.Second, f.dialer
 	for _, node := range f.catalog.Nodes {
 		config.Addresses = append(config.Addresses, node.Address)
 	}
@@ -118,8 +127,8 @@ func (f *fake) dial(config Config) *Client {
 }
 
 func (f *fake) with(change func()) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.lock <- struct{}{}
+	defer func() { <-f.lock }()
 	change()
 }
 

@@ -1,9 +1,7 @@
 package dispatch
 
 import (
-	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -15,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 )
 
 // attestingShard is three nodes, of which the first leads in term 7. Its pages say whether they were made under a proviso.
@@ -32,19 +31,20 @@ const attestedShard = 5
 
 // newAttestingShard needs a bubble. On a real clock, a stall of the machine would make sound followers seem late.
 func newAttestingShard(t *testing.T) *attestingShard {
-	s := &attestingShard{}
-	s.Dispatcher = New(Config{Dial: func(_ context.Context, address string) (net.Conn, error) {
-		near, far, err := bubblePair()
-		if err == nil {
-			go s.serve(api.NodeID(address[0]-'0'), far)
-		}
-		return near, err
-	}})
+	var network bubble.Network
+	s := &attestingShard{Dispatcher: New(Config{Dial: network.Dial})}
 	t.Cleanup(s.Close)
 	delta := &api.Delta{Version: 1, Format: version.Format6, Shards: []*api.Shard{{Id: attestedShard, PreferredLeader: 1}}}
 	for id := api.NodeID(1); id <= 3; id++ {
+		listener := network.Listen()
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				s.serve(id, conn)
+			}
+		}()
 		s.terms[id].Store(7)
-		delta.Nodes = append(delta.Nodes, &api.Node{Id: id, Address: fmt.Sprint(id)})
+		delta.Nodes = append(delta.Nodes, &api.Node{Id: id, Address: listener.Addr().String()})
 		delta.Shards[0].Members = append(delta.Shards[0].Members, &api.Member{Node: id, Replica: api.ReplicaID(id)})
 	}
 	s.salt = 1 // It asks node 2 first.
@@ -128,15 +128,13 @@ func TestAnAnswerUnderAProvisoStandsOnlyIfAFollowerBearsItOut(t *testing.T) {
 		"both are mute":                 {-1, -1, false},
 		"one knows better, one is mute": {8, -1, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				s := newAttestingShard(t)
-				s.terms[2].Store(c.second)
-				s.terms[3].Store(c.third)
-				if stands := s.ask(t); stands != c.stands {
-					t.Errorf("the answer stands: %v", stands)
-				}
-			})
+		bubble.Run(t, name, func(t *testing.T) {
+			s := newAttestingShard(t)
+			s.terms[2].Store(c.second)
+			s.terms[3].Store(c.third)
+			if stands := s.ask(t); stands != c.stands {
+				t.Errorf("the answer stands: %v", stands)
+			}
 		})
 	}
 }
@@ -186,7 +184,7 @@ func TestAnInquiryDoesNotAdoptItsNodesLaterView(t *testing.T) {
 }
 
 func TestQueriesDoNotEachRunTwiceBesideFollowersThatAreLate(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const queries = 100
 		s := newAttestingShard(t)
 		s.terms[2].Store(0)
@@ -202,7 +200,7 @@ func TestQueriesDoNotEachRunTwiceBesideFollowersThatAreLate(t *testing.T) {
 
 // If the inquiry served another query by then, an attestation from before that query began would count for it.
 func TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newAttestingShard(t)
 		s.terms[2].Store(-1)
 		s.ask(t)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/peerclock"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 )
 
 // timed has the caller remember both followers' clocks from ten minutes ago. Since then they, and the leader's, have shown so much.
@@ -33,7 +34,7 @@ func newUntimedShard(t *testing.T, login bool) *attestingShard {
 }
 
 func TestALoginRestsOnNoAttesterWhoseClockTheCallerCannotTime(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		if newUntimedShard(t, true).ask(t) {
 			t.Error("the answer stands")
 		}
@@ -45,28 +46,26 @@ func TestAnAnswerStandsOnlyIfItsAttestersClockHasKeptUpWithTheCallers(t *testing
 		login bool
 		shown time.Duration
 	}{"a login": {true, ran}, "a page": {false, ran}, "a login after a pause": {true, stopped}, "a page after a pause": {false, stopped}} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				s := newUntimedShard(t, c.login)
-				s.timed(c.shown)
-				paused := c.shown == stopped
-				for range 3 {
-					if stands := s.ask(t); stands == paused {
-						t.Errorf("the answer stands: %v", stands)
-					}
-					s.endRests()
+		bubble.Run(t, name, func(t *testing.T) {
+			s := newUntimedShard(t, c.login)
+			s.timed(c.shown)
+			paused := c.shown == stopped
+			for range 3 {
+				if stands := s.ask(t); stands == paused {
+					t.Errorf("the answer stands: %v", stands)
 				}
-				if n := s.consistent.Load(); n > 0 != (paused && !c.login) {
-					t.Errorf("%d consistent pages were asked for", n)
-				}
-			})
+				s.endRests()
+			}
+			if n := s.consistent.Load(); n > 0 != (paused && !c.login) {
+				t.Errorf("%d consistent pages were asked for", n)
+			}
 		})
 	}
 }
 
 // The leader's round would go by the other follower, which may have been paused with it.
 func TestAPageIsAskedForAgainAsConsistentIfAFollowerShowsThatItsLeaderWasPaused(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newUntimedShard(t, false)
 		s.timed(ran)
 		s.bound.Add(-int64(time.Minute))

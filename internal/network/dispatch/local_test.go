@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
@@ -42,7 +43,7 @@ func (n *forwardingNode) Submit(req *api.NativeRequest, _ func() bool, respond f
 
 // The node answers on a lane. If that waits for a caller who has gone, every replica on the lane stops, and the bubble reports a deadlock.
 func TestAnswersToWithdrawnTriesDoNotBlockTheNode(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		node := &forwardingNode{view: new(topology.View).Apply(&api.Delta{
 			Version: 1,
 			Nodes:   []*api.Node{{Id: 1}, {Id: 2}},

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -52,8 +53,8 @@ func newShop(t *testing.T, format uint32) *shop {
 	s.view = new(topology.View).Apply(first)
 	s.catalog.Store(s.view)
 	s.Dispatcher = New(Config{Local: s, ReadCatalog: func(context.Context, *topology.View) (*topology.View, error) { return s.catalog.Load(), nil }})
-	emptyPools()
-	t.Cleanup(emptyPools)
+	bubble.EmptyPools()
+	t.Cleanup(bubble.EmptyPools)
 	t.Cleanup(s.Close)
 	return s
 }

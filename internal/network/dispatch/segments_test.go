@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 )
 
 // wideIndex is a node that leads all shards of an empty index, and notes which are asked, by their places.
@@ -43,8 +44,8 @@ func (w *wideIndex) shardsAskedFor(t *testing.T, segment, segments uint32) []int
 		catalog.Shards = append(catalog.Shards, &api.Shard{Id: id, PreferredLeader: 1, Members: []*api.Member{{Node: 1}}})
 	}
 	w.view = new(topology.View).Apply(catalog)
-	emptyPools()
-	defer emptyPools()
+	bubble.EmptyPools()
+	defer bubble.EmptyPools()
 	d := New(Config{Local: w, ReadCatalog: func(context.Context, *topology.View) (*topology.View, error) { return w.view, nil }})
 	defer d.Close()
 	page, err := d.Scan(t.Context(), &api.ScanRequest{Table: "orders", Index: "pending", Inexact: true, Segment: segment, Segments: segments})

@@ -3,10 +3,12 @@ package dispatch
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 )
 
 func TestAMuteFollowerCostsOneQuestionAndNoAnswer(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const queries = 100
 		s := newAttestingShard(t)
 		s.terms[2].Store(-1)
@@ -22,7 +24,7 @@ func TestAMuteFollowerCostsOneQuestionAndNoAnswer(t *testing.T) {
 }
 
 func TestAFollowerThatWasLateIsNotAskedFirstAgain(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newAttestingShard(t)
 		s.terms[2].Store(-1)
 		s.ask(t)

@@ -1,9 +1,12 @@
 package poller
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAPollReadsWhatAwaitHasFoundUnlessThatHasLeft(t *testing.T) {
@@ -40,14 +43,21 @@ func TestAPollReadsWhatAwaitHasFoundUnlessThatHasLeft(t *testing.T) {
 func TestEachInterruptEndsOneAwait(t *testing.T) {
 	p := must(New())
 	defer p.Close()
+	// Readable would stay armed for the next round, and rightly tell of that one's interrupt. So the kernel is asked.
+	rings := func() bool {
+		for {
+			if n, err := unix.Poll([]unix.PollFd{{Fd: int32(p.sockets), Events: unix.POLLIN}}, 0); !errors.Is(err, unix.EINTR) {
+				return must(n, err) > 0
+			}
+		}
+	}
 	for range 3 {
-		p.Interrupt()
+		if p.Interrupt(); !rings() {
+			t.Fatal("the bell does not ring")
+		}
 		p.Await(time.Hour)
-		p.Poll()
-		select {
-		case <-p.Readable():
+		if p.Poll(); rings() {
 			t.Fatal("the bell still rings")
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }

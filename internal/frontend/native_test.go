@@ -188,14 +188,19 @@ func TestConnectionsThatHaveNotShakenHandsMakeWay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var address string
 			limitFiles(t, 8*limit, func() { _, _, address = serveClients(t) })
-			began, first := time.Now(), dialAs(t, address, from)
-			for range limit {
-				dialAs(t, address, from)
+			// One of the older half whose first byte has not been read yet goes before the oldest.
+			began, older := time.Now(), make(chan struct{}, limit)
+			for i := range limit + 1 {
+				if stranger := dialAs(t, address, from); i <= limit/2 {
+					go func() {
+						_, _ = io.Copy(io.Discard, stranger.raw)
+						older <- struct{}{}
+					}()
+				}
 			}
 			admitted(t, address).ask(0)
-			first.ends()
-			if time.Since(began) >= ingress.StrangerTimeout {
-				t.Error("the oldest stranger did not make way, but was kept until its time ran out")
+			if <-older; time.Since(began) >= ingress.StrangerTimeout {
+				t.Error("no old stranger has made way before its time ran out")
 			}
 		})
 	}

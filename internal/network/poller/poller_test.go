@@ -117,7 +117,12 @@ func TestASocketThatIsNeverEmptyStarvesNoOtherAndCanBeStopped(t *testing.T) {
 		n := start(t)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		flood, ended := n.connect(ctx, secure, func() { time.Sleep(10 * time.Microsecond) })
+		reads := 0
+		flood, ended := n.connect(ctx, secure, func() {
+			if reads++; reads%16 == 0 { // A poll makes up to 1,000 reads, and each sleep may last for milliseconds.
+				time.Sleep(time.Millisecond)
+			}
+		})
 		refused := make(chan struct{})
 		go func() {
 			defer close(refused)

@@ -39,6 +39,8 @@ type Lab struct {
 	// mortal holds the nodes that have been given a reason to stop by themselves.
 	mortal   map[string]bool
 	problems []error
+	// endDowntime is nil unless fewer than two nodes run.
+	endDowntime func()
 }
 
 func openLab(ctx context.Context, cfg Config, recorder *history.Recorder) (_ *Lab, err error) {
@@ -170,10 +172,28 @@ func (lab *Lab) Say(format string, args ...any) {
 func (lab *Lab) Size() int { return len(lab.Cluster.Nodes()) }
 
 // Kill ends nodes at the same moment, as far as it can.
-func (lab *Lab) Kill(nodes ...int) { each(nodes, lab.Cluster.Kill) }
+func (lab *Lab) Kill(nodes ...int) {
+	each(nodes, lab.Cluster.Kill)
+	lab.noteRunning()
+}
+
+// noteRunning records as a downtime the time for which fewer than two nodes run, apart from any that are about to start.
+func (lab *Lab) noteRunning(starting ...int) {
+	running := slices.DeleteFunc(lab.All(), func(i int) bool { return !lab.Cluster.Running(i) && !slices.Contains(starting, i) })
+	lab.mu.Lock()
+	defer lab.mu.Unlock()
+	switch down := len(running) < min(2, lab.Size()); {
+	case down && lab.endDowntime == nil:
+		lab.endDowntime = lab.BeginDowntime()
+	case !down && lab.endDowntime != nil:
+		lab.endDowntime()
+		lab.endDowntime = nil
+	}
+}
 
 // Revive has nodes run again, whether they are dead or frozen.
 func (lab *Lab) Revive(nodes ...int) {
+	lab.noteRunning(nodes...)
 	each(nodes, func(i int) {
 		if lab.Cluster.Thaw(i); lab.Cluster.Running(i) {
 			return

@@ -59,6 +59,7 @@ func (n *nemesis) mistakenCopies() (string, func()) {
 	n.pause(ctx, 500, 2000)
 	each(all, n.Cluster.Terminate) // That renews the fingerprints, so no backup is within their window.
 	each(all, n.Cluster.PowerOff)
+	endDowntime := n.BeginDowntime()
 	dirOf := func(i int) string { return n.Cluster.Nodes()[i].Dir }
 	for _, i := range all {
 		n.complain(replaceDir(dirOf(i)+".own", dirOf(i)))
@@ -71,6 +72,7 @@ func (n *nemesis) mistakenCopies() (string, func()) {
 		n.complain(errors.Join(os.RemoveAll(dirOf(i)), os.Rename(dirOf(i)+".own", dirOf(i))))
 	}
 	n.damaged, n.doubts.rebooted = time.Now(), append(n.doubts.rebooted, all...)
+	endDowntime()
 	n.Revive(all...)
 	return fmt.Sprintf("ran %s on old copies that nobody adopted, and then on their own disks", names(all...)), func() {}
 }

@@ -82,7 +82,7 @@ func (c *checker) compare(x *index, scan *history.Op) {
 
 // checkProgress fails a run in which too little succeeded: a store that refuses
 // everything, or always reports a vast lag, breaks none of the other checks.
-func (c *checker) checkProgress() {
+func (c *checker) checkProgress(downtimes []history.Downtime) {
 	var writes []*history.Op
 	var pages, current int
 	for _, op := range c.ops {
@@ -91,6 +91,10 @@ func (c *checker) checkProgress() {
 		}
 		if t := c.table(op.Table); t != nil && t.reused {
 			c.tally(reusedName, op)
+			continue
+		}
+		if !op.Answered() && isDown(downtimes, op.Sent, op.Done) {
+			c.tally(inDowntime, op)
 			continue
 		}
 		c.count(op)
@@ -112,7 +116,7 @@ func (c *checker) checkProgress() {
 	// These kinds are rare, and a share of so few says nothing. The audit demands a scan, a consistent page and a total.
 	enough := map[string]int{"scan": 10, string(history.KindIndexScan): 30, string(history.KindCheck): 30, "consistent": 30, "total": 30}
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
-		t, mayRefuse := c.Calls[kind], kind == "new index" || kind == reusedName
+		t, mayRefuse := c.Calls[kind], kind == "new index" || kind == reusedName || kind == inDowntime
 		tooFew := float64(t.Answered) < c.MinAnswered*float64(t.Sent)
 		if t.Sent < enough[kind] {
 			const enoughForOne = 15
@@ -125,7 +129,7 @@ func (c *checker) checkProgress() {
 	if float64(current) < c.MinAnswered*float64(pages) {
 		c.lack(Progress, "only %d of %d pages reported a healthy lag", current, pages)
 	}
-	if share := timeWithWrites(writes); share < c.MinAnswered {
+	if share := timeWithWrites(writes, downtimes); share < c.MinAnswered {
 		c.lack(Progress, "writes succeeded during only %.0f%% of the run", 100*share)
 	}
 }
@@ -162,6 +166,14 @@ func (c *checker) count(op *history.Op) {
 // reusedName is the kind of the calls to tables that are dropped and created again.
 const reusedName = "reused name"
 
+// inDowntime is the kind of the calls that no store could have answered. Their share is up to the faults and the machine's speed.
+const inDowntime = "in downtime"
+
+// isDown reports whether a stretch of time lies wholly within a downtime.
+func isDown(downtimes []history.Downtime, from, to time.Duration) bool {
+	return slices.ContainsFunc(downtimes, func(d history.Downtime) bool { return d.From <= from && to <= d.To })
+}
+
 func (c *checker) tally(kind string, op *history.Op) {
 	if c.Calls[kind] == nil {
 		c.Calls[kind] = &Tally{Failures: map[history.Failure]int{}}
@@ -178,7 +190,7 @@ func (c *checker) tally(kind string, op *history.Op) {
 
 // timeWithWrites cuts the run into slices, and returns the share in which a write
 // succeeded. Counting calls alone would miss an outage, since failures are slow.
-func timeWithWrites(writes []*history.Op) float64 {
+func timeWithWrites(writes []*history.Op, downtimes []history.Downtime) float64 {
 	if len(writes) == 0 {
 		return 0
 	}
@@ -193,7 +205,12 @@ func timeWithWrites(writes []*history.Op) float64 {
 			busy[(w.Done-start)/width] = true
 		}
 	}
-	return float64(len(busy)) / float64(count)
+	for slice := range time.Duration(count) {
+		if from := start + slice*width; !busy[slice] && isDown(downtimes, from, from+width) {
+			count--
+		}
+	}
+	return float64(len(busy)) / float64(max(count, 1))
 }
 
 // lack notes a violation that belongs to no one call.

@@ -51,7 +51,7 @@ const Serializable Promise = "serializable"
 // Options say what a history must show besides breaking no promise.
 type Options struct {
 	// MinAnswered is the least share of each kind of call that must be answered,
-	// and of the run's time in which writes must succeed.
+	// and of the run's time in which writes must succeed. Neither counts the history's downtimes.
 	MinAnswered float64
 	// Audited demands an audit: a scan of each table, and for each index the
 	// pages of every value in it.
@@ -197,7 +197,7 @@ func History(h *history.History, options Options) *Report {
 		c.checkFeed(f)
 	}
 	c.checkAudit()
-	c.checkProgress()
+	c.checkProgress(h.Downtimes)
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return c.Report
 }

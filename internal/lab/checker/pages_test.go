@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
@@ -227,7 +228,22 @@ func TestProgress(t *testing.T) {
 			}
 			s.delete(2, 5000, 1).fails(history.Unavailable)
 		}},
+		{"nothing is answered in a long downtime", "", func(s *script) { failAmid(s, 1000, 4000) }},
+		{"the failures outlast it", Progress, func(s *script) { failAmid(s, 1000, 1500) }},
+		{"it begins during the failures", Progress, func(s *script) { failAmid(s, 3500, 4000) }},
 	})
+}
+
+// failAmid has a run of five seconds, in whose middle three no write succeeds, with a downtime between two times.
+func failAmid(s *script, from, to time.Duration) {
+	for at := 0; at < 5000; at += 10 {
+		if put := s.put(at, at+1, order(int64(at), 0)); at < 1000 || at >= 4000 {
+			put.ok(1)
+		} else {
+			put.fails(history.Unavailable)
+		}
+	}
+	s.Downtimes = []history.Downtime{{From: from * time.Millisecond, To: to * time.Millisecond}}
 }
 
 // refuseConsistent answers more other queries.

@@ -25,6 +25,7 @@ type line struct {
 	Rise  *Rise  `json:"rise,omitempty"`
 
 	Remake      *Remake      `json:"remake,omitempty"`
+	Downtime    *Downtime    `json:"downtime,omitempty"`
 	FailedBuild *FailedBuild `json:"failed_build,omitempty"`
 	// End holds the format, and says that no call is still open. Without it a
 	// write may be missing, and every record that it wrote would look invented.
@@ -66,6 +67,9 @@ func (r *Recorder) Remakes(remakes []Remake) {
 		r.write(line{Remake: &remake})
 	}
 }
+
+// Downtime records one that has ended.
+func (r *Recorder) Downtime(d Downtime) { r.write(line{Downtime: &d}) }
 
 // FailedBuild records why a build failed.
 func (r *Recorder) FailedBuild(f FailedBuild) { r.write(line{FailedBuild: &f}) }
@@ -114,6 +118,8 @@ func Read(r io.Reader) (*History, error) {
 			h.FailedBuilds = append(h.FailedBuilds, *l.FailedBuild)
 		case l.Remake != nil:
 			h.Remakes = append(h.Remakes, *l.Remake)
+		case l.Downtime != nil:
+			h.Downtimes = append(h.Downtimes, *l.Downtime)
 		case l.Rise != nil:
 			rise = l.Rise
 		case l.End == format:

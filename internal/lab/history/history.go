@@ -21,6 +21,13 @@ type History struct {
 	Remakes []Remake
 
 	FailedBuilds []FailedBuild
+	Downtimes    []Downtime
+}
+
+// Downtime is a time in which a fault left no two machines running on their own disks, so that no call could rightly be answered.
+type Downtime struct {
+	From time.Duration `json:"from"`
+	To   time.Duration `json:"to"`
 }
 
 // Table is a table that was empty when the history began.
@@ -108,6 +115,7 @@ func Merge(uncertainty time.Duration, parts ...*History) *History {
 			r.From, r.To = r.From-uncertainty, r.To+uncertainty
 			all.Remakes = append(all.Remakes, r)
 		}
+		all.Downtimes = append(all.Downtimes, part.Downtimes...)
 		all.Feeds = append(all.Feeds, part.Feeds...)
 		all.Ops = append(all.Ops, part.Ops...)
 		all.Events = append(all.Events, part.Events...)

@@ -165,6 +165,12 @@ func (w *Workload) NoteRise(rise func()) {
 	w.recorder.Rise(history.Rise{From: from, To: w.now()})
 }
 
+// BeginDowntime says that no call can be answered until the result is called.
+func (w *Workload) BeginDowntime() (end func()) {
+	from := w.now()
+	return func() { w.recorder.Downtime(history.Downtime{From: from, To: w.now()}) }
+}
+
 // Note adds a line to the timeline.
 func (w *Workload) Note(format string, args ...any) {
 	w.recorder.Event(history.Event{At: w.now(), Text: fmt.Sprintf(format, args...)})

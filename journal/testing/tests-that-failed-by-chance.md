@@ -1,0 +1,41 @@
+# Tests that failed by chance
+
+**The problem.** A run of CI failed on two unit tests that had always passed here. Its host withholds CPUs for tens or hundreds of milliseconds.
+Running the tests again and again had not shown them, so we staged those stalls.
+
+## How we looked
+
+Each package's test binary ran under the race detector, with 2, 8 and 32 processors, on a machine whose load was 100 to 200. It was stalled for 20 to 600 ms at a time, in one of two ways:
+
+- **The whole process,** by `SIGSTOP` and `SIGCONT`. That finds a timer that must not fire.
+- **One running thread,** by `ptrace`, up to three at once. That is nearer to what a host does, and also finds a goroutine that must win a race.
+
+With 150 ms of running between stalls, one run of all 129 packages found only the poller's test. With 40 ms, `client` failed in most runs. With 8 ms, for the short tests, three more tests failed.
+
+## What failed
+
+None of these was the product's fault.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestEachInterruptEndsOneAwait`, in CI | `Readable` stayed armed from the round before. A sleep of 5 ms after `Interrupt` shows it 3 times of 3. | It asks the kernel whether the bell rings. |
+| `TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt`, in CI | A link that takes over 30 ms to open is suspect until its first answer, so the other follower was asked. A sleep of 200 ms before the welcome shows it 3 times of 3. | In a bubble, with the seven other tests of attestations. Those had tried three times, or allowed a tenth of their queries to fail. Now they count exactly. |
+| Thirteen tests of `client`, such as `TestRemembersTheLeader` | They count tries, and their client was thought to be patient. But it only suspected no node. A call that takes 150 ms brings probes all the same. Others needed an answer within 200 ms or 3 s. | Every test on fake nodes runs in a bubble, with its assertions unchanged. Those with a `Loop` cannot, and there no call counts as slow. |
+| `TestConnectionsThatHaveNotShakenHandsMakeWay` | It waited for the oldest stranger to go. One of the older half whose first byte is still unread goes first, by design. | One of the older half must go. `TestStrangersMakeWayByAddressAndThenByAge` has the order. |
+| `TestASocketThatIsNeverEmptyStarvesNoOtherAndCanBeStopped` | One poll slept 1,000 times for 10 µs, and each sleep waits for a CPU. | It sleeps at every sixteenth read. |
+| `TestAReaderThatHangsHoldsUpNobodyAndIsToldWhatItHasMissed`, by reading | The queue's goroutine had to take the first line within 200 ms. | In a bubble. |
+
+We broke the product in eleven ways, such as not shunning a late follower, letting go of an inquiry early, or reading one socket without end. The changed tests caught each.
+
+## Why bubbles
+
+Earlier mends of these tests had each allowed for one stall: three tries, a tenth of the queries, a longer silence. Each left another timer that could fire.
+Under `testing/synctest` time passes only while every goroutine waits, so none can. But a goroutine that waits in the kernel stops that clock, and framed connections write to their sockets directly, so `net.Pipe` will not do.
+`internal/sys/bubble` has real pairs of sockets whose readers wait on channels. The client's tests no longer wait out their timeouts either.
+
+It has two costs. Such tests cannot be parallel, since a pooled call's channel must not pass between bubbles. And nothing may sleep under a mutex that another goroutine wants.
+
+## Left as it is
+
+`TestAConnectionIsKeptWhileItsBytesMove` fails if its process runs for only a twentieth of the time, since its node is then truly silent for 5 s. It passed 11 runs of 11 at a quarter.
+It needs the kernel's count of delivered bytes, and a writer that waits in the kernel, so it cannot run in a bubble.

@@ -520,6 +520,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A short stall of a node failed `replicas verify`](bug-short-stall-fails-replicas-verify.md)
 - [A cursor was refused without a move](bug-cursor-refused-without-a-move.md)
 - [The segments of an inexact scan lack a row that has just changed its value (open)](bug-segments-lack-a-moved-row.md)
+- [A fault run could fail for lack of answers while none was allowed](bug-fault-runs-count-their-downtimes.md)
 - [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)

@@ -70,7 +70,7 @@ The simulation dated a logged refusal from the first retry. It now dates it from
 
 ## Runs
 
-Seeds 1 to 700 passed, and so did the fifteen canaries. Of 1,500 new seeds one failed, for [a bug that is open](../bugs/bug-abandoned-disk-outranks-a-restored-node.md). One chaos run of 70 s with reshardings and rebuilds
+Seeds 1 to 700 passed, and so did the fifteen canaries. Of 1,500 new seeds one failed, for [a bug](../bugs/bug-abandoned-disk-outranks-a-restored-node.md). One chaos run of 70 s with reshardings and rebuilds
 held, with 77 refused cursors. Of two outside runs, the first had three breaches from a slip in the new rule for restores, and the second held.
 
 The short chaos runs answered as many calls as before this round of fixes, side by side at a load of 30 to 40: 86% and 93% of gets, against 86% and 87%. So the 40% in CI came from its load of over 150.

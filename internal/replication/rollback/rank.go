@@ -24,9 +24,18 @@ const guestFlag = 1 << 63
 // keptRanks bounds the ranks that are stored of a peer.
 const keptRanks = 8
 
+// lastSecond, in the year 2116, is the latest that counts, so that no clock brings a rank near guestFlag.
+const lastSecond = guestFlag / 2 / int64(time.Second)
+
 // NextRank returns the rank of an incarnation that follows one of some rank. Nothing rests on the time of day. It spares a
 // restored disk, which has forgotten its later ranks, from being outranked and starting once more.
-func NextRank(last uint64, now time.Time) uint64 { return max(last+1, uint64(max(now.UnixMilli(), 0))) }
+//
+// So a rank is the time in nanoseconds. A clock that is behind the last rank adds its seconds to that instead. Of two incarnations
+// that begin from one disk, the later is then still the higher, and an abandoned disk does not take it for the earlier.
+func NextRank(last uint64, now time.Time) uint64 {
+	seconds := uint64(min(max(now.Unix(), 0), lastSecond))
+	return max(last+1+seconds, seconds*uint64(time.Second)+uint64(now.Nanosecond()))
+}
 
 // HighestRank returns the highest rank that the node is known to have had.
 func (d *Detector) HighestRank() uint64 { return max(d.cfg.Rank, d.outrankedBy.Load()) }

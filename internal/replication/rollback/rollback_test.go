@@ -250,6 +250,21 @@ func TestARestoredDiskStartsAgainOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestOfTwoIncarnationsFromOneDiskTheLaterIsHigherWhateverTheClockShows(t *testing.T) {
+	present := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	disk := NextRank(0, present)
+	for _, clock := range []time.Time{present, present.Add(-4 * time.Hour), time.Unix(0, 0), present.AddDate(50, 0, 0)} {
+		if earlier, later := NextRank(disk, clock), NextRank(disk, clock.Add(time.Second)); earlier <= disk || later <= earlier {
+			t.Errorf("at %v, rank %d is followed by %d, and a second later by %d", clock, disk, earlier, later)
+		}
+	}
+	for _, clock := range []time.Time{{}, present.AddDate(9000, 0, 0)} {
+		if first := NextRank(disk, clock); first <= disk || NextRank(first, clock) <= first || first >= guestFlag/4*3 {
+			t.Errorf("at %v, rank %d is followed by %d", clock, disk, first)
+		}
+	}
+}
+
 // Node 2 never answers. Node 0 stands still for a while, and is challenged by node 1.
 func TestOnlyABriefSilenceDoesWithoutAPartnerThatHadLapsed(t *testing.T) {
 	const tick = 100 * time.Millisecond

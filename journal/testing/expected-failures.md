@@ -49,7 +49,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 |---|---|---|
 | One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands. A reboot during a move. |
 | A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
-| A node and its adopted copy start together | `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` | That standing by leads there |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |
@@ -64,7 +63,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | Logs are emptied while most nodes are stopped | `TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` | While they start |
 | A mended replica waits for a dead node | `TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode` | |
-| An abandoned disk beside a clock that is behind | `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind` | |
+| An abandoned disk beside a clock that is behind, after many reboots | `TestAnAbandonedDiskStopsNoRestoredNodeThatHadRebootedOftenWithItsClockBehind` | A clock that repeats itself, and a partner that is newer than the backup |
 | A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
 | `chown` after a crash | `TestAChownAfterAPowerCutMakesNoCopy` | |
 | Long stalls beside a dead voter | `TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites` | |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -20,7 +21,7 @@ const (
 	maxSpanBytes = 16 << 20
 	spanTime     = 4 * time.Second
 	askInterval  = 500 * time.Millisecond
-	// A node that stalls for a moment counts as down. An operator's check waits this long for it, but only once for each shard.
+	// A busy node counts as down after a stall of 50 ms. An operator's check waits for it until it has been down for this long.
 	hiccup = 1500 * time.Millisecond
 	// A shard in dispute serves nobody, so it soon looks again whether a voter has returned to decide.
 	disputeRest = 5 * time.Second
@@ -36,6 +37,8 @@ type Leader interface {
 	CaughtUp(replica api.ReplicaID) bool
 	// CanHash is false of a replica that is down, or is being sent a snapshot.
 	CanHash(replica api.ReplicaID) bool
+	// Peer returns what is known of a node's liveness.
+	Peer(node api.NodeID) liveness.Peer
 	// OffLog reports whether a replica lacks entries that the log no longer has.
 	OffLog(replica api.ReplicaID) bool
 	ProposeCheck(command *wire.CheckCommand, applied func())
@@ -149,9 +152,10 @@ func (k *Checker) gather(c *comparison, now time.Duration) {
 		return
 	}
 	group := k.leader.Applied().Group
-	patient := !c.routine && len(c.from) == 0 && now-c.beganAt < hiccup
 	c.awaited = slices.DeleteFunc(c.awaited, func(m *api.Member) bool {
 		gone := membership.Find(group.Voters, m.Replica) == nil && membership.Find(group.Learners, m.Replica) == nil
+		peer := k.leader.Peer(m.Node)
+		patient := !c.routine && peer.Down && now-peer.Since < hiccup
 		return gone || !patient && !k.leader.CanHash(m.Replica) || now-c.beganAt > checkTimeout
 	})
 	if len(c.awaited) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/sys/cause"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
@@ -24,6 +25,8 @@ func (t *term) Voters() []*api.Member  { return t.r.voters() }
 func (t *term) CanHash(id api.ReplicaID) bool {
 	return t.alive(id) && !t.snapshots.Sending(id) && (!t.r.disputed() || !t.needsSnapshot(id))
 }
+
+func (t *term) Peer(node api.NodeID) liveness.Peer { return t.r.set.Peer(node) }
 
 func (t *term) OffLog(id api.ReplicaID) bool { return id != t.r.id && t.needsSnapshot(id) }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/bubble"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -44,12 +44,6 @@ func ordersWith(status string) *api.Table {
 	return t
 }
 
-// emptyPools keeps the channel of a pooled call from passing into or out of another test's synctest bubble.
-func emptyPools() {
-	runtime.GC()
-	runtime.GC()
-}
-
 func newShop(t *testing.T, format uint32) *shop {
 	s := &shop{indexPage: &api.ScanReply{LagMs: new(uint32)}}
 	first := &api.Delta{Version: 1, Format: format, Nodes: []*api.Node{{Id: 1}}, Tables: []*api.Table{ordersWith("open")}}
@@ -59,8 +53,8 @@ func newShop(t *testing.T, format uint32) *shop {
 	s.view = new(topology.View).Apply(first)
 	s.catalog.Store(s.view)
 	s.Dispatcher = New(Config{Local: s, ReadCatalog: func(context.Context, *topology.View) (*topology.View, error) { return s.catalog.Load(), nil }})
-	emptyPools()
-	t.Cleanup(emptyPools)
+	bubble.EmptyPools()
+	t.Cleanup(bubble.EmptyPools)
 	t.Cleanup(s.Close)
 	return s
 }

@@ -24,8 +24,9 @@ None of these was the product's fault.
 | `TestConnectionsThatHaveNotShakenHandsMakeWay` | It waited for the oldest stranger to go. One of the older half whose first byte is still unread goes first, by design. | One of the older half must go. `TestStrangersMakeWayByAddressAndThenByAge` has the order. |
 | `TestASocketThatIsNeverEmptyStarvesNoOtherAndCanBeStopped` | One poll slept 1,000 times for 10 µs, and each sleep waits for a CPU. | It sleeps at every sixteenth read. |
 | `TestAReaderThatHangsHoldsUpNobodyAndIsToldWhatItHasMissed`, by reading | The queue's goroutine had to take the first line within 200 ms. | In a bubble. |
+| `TestADropFreesItsSpaceHoweverDeepTheEngineIs`, `TestDeletionsDoNotRestWhileObsoleteTablesPileUp` | They gave their flushes and compactions a minute. In one run of seven, with 32 processors and so all heavy tests at once, that was too little. | Speed is not their point. The package's guards against a hang are ten minutes. |
 
-We broke the product in eleven ways, such as not shunning a late follower, letting go of an inquiry early, or reading one socket without end. The changed tests caught each.
+We broke the product in fifteen ways, such as not shunning a late follower, letting go of an inquiry early, or reading one socket without end. The changed tests caught all but one: a link that never suspects its node, for which the probes of slow calls stand in.
 
 ## Why bubbles
 

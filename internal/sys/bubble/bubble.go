@@ -14,7 +14,10 @@ func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	EmptyPools()
 	defer EmptyPools()
-	synctest.Test(t, test)
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Time stops with the test, and a fake that still slept would count as a deadlock.
+		test(t)
+	})
 }
 
 // Run runs a subtest in a bubble.

@@ -206,7 +206,7 @@ func TestBuffersKeepToTheirBoundWhileTheDiskHangs(t *testing.T) {
 			s.Commit()
 		}
 	})
-	for deadline := time.Now().Add(time.Minute); e.stalls.Load() == 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(hungAfter); e.stalls.Load() == 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 	if held := e.buffers.bytes.Load(); held > e.buffers.limitBytes+2*size || e.Behind() != 1 {

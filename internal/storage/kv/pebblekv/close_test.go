@@ -96,7 +96,7 @@ func TestTheLastFlushOfABusyNodeHasSeveralWriters(t *testing.T) {
 		case 1:
 			select {
 			case <-second:
-			case <-time.After(time.Minute):
+			case <-time.After(hungAfter):
 				t.Error("no second table was begun beside the first")
 			}
 		case 2:
@@ -132,7 +132,7 @@ func TestOpeningDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 			begin()
 			select {
 			case <-opened:
-			case <-time.After(time.Minute):
+			case <-time.After(hungAfter):
 				t.Error("opening has waited for a compaction")
 			}
 		}
@@ -142,7 +142,7 @@ func TestOpeningDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 	close(opened)
 	select {
 	case <-begun:
-	case <-time.After(time.Minute):
+	case <-time.After(hungAfter):
 		t.Error("the compaction has not begun afterwards")
 	}
 	must(t, e.Close())

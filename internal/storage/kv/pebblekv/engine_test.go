@@ -16,6 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
+// hungAfter only ends a test that would wait for ever. Under the race detector a few flushes and compactions can take a minute, beside the other tests.
+const hungAfter = 10 * time.Minute
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

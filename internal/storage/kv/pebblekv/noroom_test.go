@@ -104,7 +104,7 @@ func TestADropFreesItsSpaceHoweverDeepTheEngineIs(t *testing.T) {
 			t.Errorf("%d bytes are left", e.Bytes(1))
 		}
 		must(t, e.Close())
-	case <-time.After(time.Minute):
+	case <-time.After(hungAfter):
 		t.Error("the engine has stopped")
 	}
 }

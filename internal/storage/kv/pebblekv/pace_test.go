@@ -58,7 +58,7 @@ func TestDeletionsDoNotRestWhileObsoleteTablesPileUp(t *testing.T) {
 		t.Fatal("deletions do not rest though none waits")
 	}
 	s, row := e.Space(1), make([]byte, 4096)
-	for deadline := time.Now().Add(time.Minute); int64(e.measure().Table.ObsoleteSize) <= e.cfg.flushBytes(); {
+	for deadline := time.Now().Add(hungAfter); int64(e.measure().Table.ObsoleteSize) <= e.cfg.flushBytes(); {
 		if time.Now().After(deadline) {
 			t.Fatal("no compaction has replaced a flush's bytes")
 		}

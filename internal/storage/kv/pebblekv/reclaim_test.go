@@ -31,7 +31,7 @@ func TestADroppedSpaceGivesItsDiskBackWithoutFurtherWrites(t *testing.T) {
 	before := tableBytes()
 	e.Drop(0)
 	e.Drop(2)
-	for deadline := time.Now().Add(time.Minute); tableBytes() > before/10; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(hungAfter); tableBytes() > before/10; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("%d of %d bytes are still in use", tableBytes(), before)
 		}

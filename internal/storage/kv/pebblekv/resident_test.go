@@ -243,7 +243,7 @@ func TestResidentTablesKeepToTheirMemoryAndLetGoOfDeletedFiles(t *testing.T) {
 	}
 	await := func(what string, most int64) {
 		for began := time.Now(); l.resident.Bytes() > most; time.Sleep(time.Millisecond) {
-			if time.Since(began) > time.Minute {
+			if time.Since(began) > hungAfter {
 				t.Fatalf("%s, resident tables take %d bytes", what, l.resident.Bytes())
 			}
 		}

@@ -1,12 +1,12 @@
 # A cursor was refused without a move
 
-**Found by** the checker's new rule on cursors, in one run of `TestEveryPromiseHoldsThroughRestoresOfAMajority` at 908c3526, and then by seed 11001298 of the simulation.
+**Found by** the checker's new rule on cursors, in one run of `TestEveryPromiseHoldsThroughRestoresOfAMajority` at 908c3526, and then by seeds 11001298 and 11003646 of the simulation at 9da4970a.
 
 **How it showed.** At 2.7 s, before any fault, a page of merchant 0's open orders gave a cursor. Half a millisecond later the next page was refused, since "a row may have moved across the cursor".
 The checker found no move. That run's history was not kept.
 
 **Reproducing it.** More walks and more writes of the hot orders gave 750 refusals and no violation: the many real moves excused every refusal. With nearly all moves turned into deletes and puts,
-two calm runs of 40 s had 9 violations among 215 refusals. All 9 were alike, and so was the seed.
+two calm runs of 40 s had 9 violations among 215 refusals. All 9 were alike, and so were both seeds.
 
 **Cause.** A record left the value and came back on the other side of the cursor, while its old entry still stood. A check on read sees only that entry and the record as it is now, and must take that for a move.
 The checker knew only of moves that go straight from one place to the next.

@@ -398,6 +398,11 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 		k.distrustLeases(link)
 	}
 	link = link.toward(k.request.Shard)
+	if first {
+		if refusal := link.holdBack(k, t); refusal != nil {
+			return 0, refusal
+		}
+	}
 	k.stripe.flushLater(link)
 	if first && k.target.attested {
 		k.request.Attester = k.inquire(t)

@@ -20,6 +20,7 @@
 //	owed.go              who waits for its replies
 //	reply.go, fields.go  decoding those
 //	lanes.go             further connections, to a node's other lanes
+//	throttle.go          sending fewer lookups to a lane that refuses most
 //	local.go             the way to the process's own node
 //	attest.go            asking a follower beside a query, to spare its leader a round
 //	relays.go            which shard to ask for a value that is much read

@@ -80,6 +80,8 @@ type link struct {
 	owed    owed
 	queue   *outbox.Queue
 	lastID  uint64
+	// throttle has the client refuse lookups itself: see throttle.go.
+	throttle throttle
 
 	// watching says that the timer will check the link.
 	watching bool
@@ -166,7 +168,7 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	}
 	l.expect()
 	k.routed.Bytes = l.enqueue(&k.request)
-	l.owed.add(waiter{id: k.request.Id, call: k})
+	l.owed.add(waiter{id: k.request.Id, call: k, throttled: l.throttles(k)})
 	return k.request.Id, nil
 }
 
@@ -411,6 +413,9 @@ func (l *link) receive(replies *replyReader) error {
 		}
 		w := l.owed.take(reply.Id)
 		k, q := w.call, w.inquiry
+		if w.throttled {
+			l.throttle.heard(l.refusedByLane(reply), now)
+		}
 		l.mu.Unlock()
 		if reply.Error.GetAvoid() && now >= l.avoidAt {
 			l.avoidAt = now + avoidGap

@@ -17,6 +17,8 @@ type waiter struct {
 	id      uint64
 	call    *call
 	inquiry *inquiry
+	// throttled says that the link's throttle must hear of the reply.
+	throttled bool
 }
 
 func (o *owed) count(w waiter, by int) {

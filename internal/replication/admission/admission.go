@@ -59,6 +59,8 @@ const (
 	// A quota takes most of a second to set in, and a surge brings seconds of work meanwhile. Working that off makes the lane miss heartbeats
 	// and leases, after which each request costs more. So in a surge no more than so many times what it has carried in a tick may be open.
 	surgeWritesOpen, surgeLookupsOpen = 5, 10
+	// A tick is late so many intervals after the last.
+	lateTicks = 2
 	// The quota is not cut below this part of what the lane answers. A delay is then the doing of requests that it has already taken.
 	leastOfAnswered = 0.5
 
@@ -113,6 +115,8 @@ type Controller struct {
 	answered float64
 	// bearing says that only its patience with a familiar load or a burst keeps the lane from refusing.
 	bearing atomic.Bool
+	// surge is what Admit needs to find one by itself, when the next tick is late.
+	surge atomic.Pointer[surgeBound]
 	// swamped is what Helpless reports.
 	swamped atomic.Bool
 }
@@ -130,7 +134,6 @@ type demand struct {
 	arrived atomic.Int32 // since the last tick
 	refused atomic.Int32 // the share that is to be
 	backlog atomic.Int32 // of the lane, at which all are
-	open    atomic.Int32 // requests of either kind, at which all are
 	offered float64      // in a tick, lately
 }
 
@@ -149,6 +152,7 @@ func (c *Controller) ExpectBurst(now time.Duration) {
 	if now >= c.nextBurst {
 		c.burstUntil, c.nextBurst = now+burstTime, now+burstInterval
 		c.carried *= familiarFactor // Its part of that peer's load is no doing of its clients either.
+		c.boundSurge(false)
 	}
 }
 
@@ -251,13 +255,35 @@ func (c *Controller) Tick(now, delay time.Duration) {
 }
 
 // boundSurge takes whether the lane is behind under more than it has lately carried.
-func (c *Controller) boundSurge(surge bool) {
-	each := math.Inf(1)
-	if surge {
-		each = max(c.carried, leastCarried)
+func (c *Controller) boundSurge(found bool) {
+	c.surge.Store(&surgeBound{found: found, carried: c.carried, tickedAt: c.tickedAt, burstUntil: c.burstUntil})
+}
+
+// surgeBound is how things stood at the last tick.
+type surgeBound struct {
+	found                bool
+	carried              float64
+	tickedAt, burstUntil time.Duration
+}
+
+// overBound reports whether a surge has left too much open to take a request.
+//
+// A surge can keep the lane from its next tick for seconds, while another driver goes on reading the sockets. So once
+// that tick is late, this finds the surge as the tick would: by more arrivals than are familiar for so long a time.
+func (c *Controller) overBound(a Arrival) bool {
+	s, ticksOpen := c.surge.Load(), float64(surgeLookupsOpen)
+	if a.Write {
+		ticksOpen = surgeWritesOpen
 	}
-	c.writes.open.Store(int32(min(surgeWritesOpen*each, math.MaxInt32)))
-	c.lookups.open.Store(int32(min(surgeLookupsOpen*each, math.MaxInt32)))
+	if float64(c.Open()) <= ticksOpen*max(s.carried, leastCarried) {
+		return false
+	}
+	if s.found || a.Clock == nil {
+		return s.found
+	}
+	now, arrived := a.Clock.Now(), c.lookups.arrived.Load()+c.writes.arrived.Load()
+	ticks := float64(now-s.tickedAt) / float64(shard.TickInterval)
+	return ticks >= lateTicks && now >= s.burstUntil && float64(arrived) >= ticks*familiarFactor*s.carried
 }
 
 // steer moves the quota towards that at which the delay is the target.
@@ -321,6 +347,8 @@ type Arrival struct {
 	EngineBehind float64
 	// Light reports whether the load is another account's doing. It is asked only before a refusal.
 	Light func() bool
+	// Clock, unless nil, is read while very many requests are open.
+	Clock interface{ Now() time.Duration }
 }
 
 // Refusal says why a request is not taken.
@@ -367,7 +395,7 @@ func (c *Controller) refusedShare(a Arrival) (int, cause.Shortage) {
 	}
 	kind.arrived.Add(1)
 	forEngine := int(a.EngineBehind * whole)
-	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load()) || c.Open() > int(kind.open.Load())
+	share, queued := max(int(kind.refused.Load()), forEngine), a.Backlog > int(kind.backlog.Load()) || c.overBound(a)
 	switch {
 	case a.Backlog > fullBacklog, a.Backlog > maxBacklog && !a.Light():
 		return whole, cause.LaneQueue

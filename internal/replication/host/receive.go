@@ -117,7 +117,7 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 	}
 	w.accounts.Arrived(req.Account)
 	arrival := admission.Arrival{
-		Write: req.Writes() || req.Bulk() && !req.MakesCut(), Parts: req.Parts(), Backlog: w.lane.Backlog(),
+		Write: req.Writes() || req.Bulk() && !req.MakesCut(), Parts: req.Parts(), Backlog: w.lane.Backlog(), Clock: cfg.Clock,
 		Light: func() bool { return w.light(req.Account) },
 	}
 	if arrival.Write && req.Class() != cause.Export {

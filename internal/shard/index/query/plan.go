@@ -30,6 +30,8 @@ type plan struct {
 	movesPassed uint64
 	// hedges says that the query has another way to its answer, so that a base shard's failure does not end it.
 	hedges bool
+	// endTurn is nil unless the page has waited in the line of inner pages.
+	endTurn func()
 }
 
 func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ plan, refusal *api.Error) {

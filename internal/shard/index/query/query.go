@@ -19,6 +19,7 @@
 //	walk.go      noticing the rows that move across a walk's cursor
 //	large.go     reading pages of large records one at a time, with rests
 //	costly.go    pages that wait for room to read at other shards
+//	inner.go     pages with bounds or cursors, which give way to first pages
 //	scatter.go   scatter-gather over the buckets of a spread value
 //	coalesce.go  one answer for identical queries, and relays
 //	standstill.go  queries at a leader that cannot commit
@@ -37,6 +38,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -127,6 +129,8 @@ type Server struct {
 	checks, ticks int
 	// queuedScans counts those that wait for the lane to have time.
 	queuedScans int
+	// innerLine is nil until a page has had to join it.
+	innerLine *sched.Gate
 	// totals holds the scans that are counting. See NoteVisible.
 	totals []*scan
 	// roundsInTurn counts the rounds that totals have made in their turns.
@@ -206,6 +210,9 @@ func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
 func (s *Server) Tick() {
 	s.checks, s.ticks = 0, s.ticks+1
 	s.giveTurns()
+	if s.innerLine != nil {
+		s.innerLine.Tick()
+	}
 	s.dropLateWatches()
 	if len(s.departures.all) > 0 {
 		s.departures.trim(s.env.Now())
@@ -310,14 +317,22 @@ func (s *Server) await(req *shard.Request, p plan, read func()) {
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.await(req, p, func() {
-		width := s.entries.Width(p.Value)
-		s.scatterGather(req, q, p, width, func(whole page) {
-			if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
-				s.servePage(req, q, p)
-				return
-			}
-			s.answerPage(req, p, whole)
-		})
+		if s.mustLineUp(p) {
+			s.lineUp(req, p, func(p plan) { s.makePage(req, q, p) })
+		} else {
+			s.makePage(req, q, p)
+		}
+	})
+}
+
+func (s *Server) makePage(req *shard.Request, q *api.QueryRequest, p plan) {
+	width := s.entries.Width(p.Value)
+	s.scatterGather(req, q, p, width, func(whole page) {
+		if s.entries.Width(p.Value) > width { // The page's lag may be from after that was learned.
+			s.servePage(req, q, p)
+			return
+		}
+		s.answerPage(req, p, whole)
 	})
 }
 

@@ -56,6 +56,7 @@ func (sc *scan) inTurn(resume func()) {
 // firstTurnMayLast reports whether the later turns are all taken, while no total waits for a first one. Those may be held for many
 // seconds, so a total of middling size would be refused for want of one.
 func (s *Server) firstTurnMayLast() bool {
+	s.dropEndedTotals()
 	later := 0
 	for _, sc := range s.totals {
 		switch t := &sc.total.turn; {

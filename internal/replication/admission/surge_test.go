@@ -82,3 +82,34 @@ func TestRequestsThatWaitForOtherNodesKeepNoLookupFromAnIdleLane(t *testing.T) {
 		}
 	}
 }
+
+type clockAt time.Duration
+
+func (c clockAt) Now() time.Duration { return time.Duration(c) }
+
+// The lane has no tick and answers nothing for a second, while the requests of that second are read.
+func TestASurgeIsBoundedThoughItKeepsTheLaneFromItsNextTick(t *testing.T) {
+	const usual = 1000
+	taken := func(each int, failover bool) (n int) {
+		s := &server{Controller: New(DefaultShedAfter, 1), capacity: 2 * usual}
+		for range 200 {
+			s.tick(lookup, usual)
+		}
+		if failover {
+			s.ExpectBurst(s.now)
+		}
+		for i := range 20 * each {
+			now := s.now + shard.TickInterval*time.Duration(i)/time.Duration(each)
+			if admitted, _ := s.Admit(Arrival{Light: func() bool { return false }, Clock: clockAt(now)}); admitted {
+				n++
+			}
+		}
+		return n
+	}
+	if n := taken(4*usual, false); n > (surgeLookupsOpen+1)*usual {
+		t.Errorf("a surge leaves %d open", n)
+	}
+	if stall, burst := taken(usual, false), taken(4*usual, true); stall != 20*usual || burst != 80*usual {
+		t.Errorf("%d are taken in a mere stall, and %d in a failover's burst", stall, burst)
+	}
+}

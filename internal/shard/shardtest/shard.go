@@ -45,12 +45,17 @@ type Shard struct {
 	Rest time.Duration
 	// Busy is how long a request's work waits for its turn on the lane.
 	Busy time.Duration
+	// Cost is how long each piece of such work keeps the next waiting.
+	Cost time.Duration
 	// Shares counts the pieces of such work.
 	Shares int
 	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
 	// InBackground is for how long its finished jobs would have kept a lane's others waiting.
 	InBackground time.Duration
+
+	// freeAt is when the pieces so far will have had their Cost.
+	freeAt time.Duration
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -348,7 +353,10 @@ func (e *env) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) 
 func (e *env) Adopt(*shard.Request) {}
 
 func (e *env) Share(_ *shard.Request, work func()) {
-	if e.Shares++; e.Busy > 0 {
+	e.freeAt = max(e.freeAt, e.Now()) + e.Cost
+	if e.Shares++; e.Cost > 0 {
+		e.After(e.freeAt-e.Now(), work)
+	} else if e.Busy > 0 {
 		e.After(e.Busy, work)
 	} else {
 		work()

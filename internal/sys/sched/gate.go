@@ -23,6 +23,9 @@ const (
 	// An account is refused at once while one of its entrants has waited for refuseAfter, which outlasts a failover.
 	// An entrant that has waited for twice as long is refused too.
 	refuseAfter = time.Second
+	// A request with little time has one part in so many of that instead. Otherwise the first in line would always be about
+	// to time out, and the rows of all would be read for nothing.
+	waitingShare = 3
 )
 
 // Gate bounds the rows that a lane's lookups of one table are reading at other shards. Accounts take turns at it.
@@ -45,6 +48,8 @@ type Gate struct {
 type Entrant struct {
 	Account uint64
 	Request Request
+	// Deadline, unless 0, is when the Request times out.
+	Deadline time.Duration
 	// Rows is how many it expects to read at once.
 	Rows int
 	// Enter is called unless Refuse is. It gets a hold on the Rows, to be released once its calls have their own.
@@ -54,6 +59,16 @@ type Entrant struct {
 
 	since time.Duration
 }
+
+// patience is what refuseAfter is for this entrant.
+func (e *Entrant) patience() time.Duration {
+	if e.Deadline == 0 {
+		return refuseAfter
+	}
+	return min((e.Deadline-e.since)/waitingShare, refuseAfter)
+}
+
+func (e *Entrant) tooLate(now time.Duration) bool { return now-e.since >= 2*e.patience() }
 
 // line is the entrants of one account, in order. It is never empty.
 type line struct{ entrants []Entrant }
@@ -90,7 +105,7 @@ func (g *Gate) Join(e Entrant) {
 	switch i := slices.IndexFunc(g.lines, func(l *line) bool { return l.entrants[0].Account == e.Account }); {
 	case i < 0:
 		g.lines = append(g.lines, &line{[]Entrant{e}})
-	case e.since-g.lines[i].entrants[0].since >= refuseAfter:
+	case e.since-g.lines[i].entrants[0].since >= e.patience():
 		e.Refuse()
 	default:
 		g.lines[i].entrants = append(g.lines[i].entrants, e)
@@ -114,6 +129,10 @@ func (g *Gate) open() {
 		if len(l.entrants) > 0 {
 			g.lines = append(g.lines, l)
 		}
+		if e.tooLate(g.clock.Now()) {
+			e.Refuse()
+			continue
+		}
 		rows += e.Rows
 		e.Enter(g.Hold(e.Rows))
 	}
@@ -130,7 +149,7 @@ func (g *Gate) Tick() {
 	var ended []func()
 	g.lines = slices.DeleteFunc(g.lines, func(l *line) bool {
 		l.entrants = slices.DeleteFunc(l.entrants, func(e Entrant) bool {
-			ends := e.Request.Answered() || now-e.since >= 2*refuseAfter
+			ends := e.Request.Answered() || e.tooLate(now)
 			if ends {
 				ended = append(ended, e.Refuse)
 			}

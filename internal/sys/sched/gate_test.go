@@ -103,3 +103,29 @@ func TestReadsThatAreStuckHoldUpNoOtherTablesPages(t *testing.T) {
 		t.Errorf("%d gates are kept, of which one is in use", len(d.Gates.inUse))
 	}
 }
+
+// The gate lets in one page every 10 ms, which then takes 20, and three come in that time.
+func TestACrowdWithAShortTimeoutGetsAsManyPagesAsTheGateLetsIn(t *testing.T) {
+	const step, timeout, rounds = 10 * time.Millisecond, 400 * time.Millisecond, 500
+	d := newDiary()
+	gate := d.Gates.Of(1)
+	var holds []Hold
+	inTime := 0
+	for range rounds {
+		for range 3 {
+			deadline := d.clock.now + timeout
+			gate.Join(Entrant{Request: &request{}, Deadline: deadline, Rows: gateRows / 2, Refuse: func() {}, Enter: func(h Hold) {
+				if holds = append(holds, h); d.clock.now+2*step <= deadline {
+					inTime++
+				}
+			}})
+		}
+		d.clock.now += step
+		gate.Release(holds[0])
+		holds = holds[1:]
+		d.Turn()
+	}
+	if inTime < rounds {
+		t.Errorf("%d pages are made in time, of a capacity of %d", inTime, rounds)
+	}
+}

@@ -40,7 +40,7 @@ func (s *Server) lineUp(req *shard.Request, p plan, begin func(plan)) {
 	}
 	req.Timeline.Await(shard.AwaitsLane, s.env)
 	s.innerLine.Join(sched.Entrant{
-		Account: req.Account, Request: req, Rows: 1,
+		Account: req.Account, Request: req, Deadline: req.Deadline, Rows: 1,
 		Enter: func(hold sched.Hold) {
 			if p.endTurn = sync.OnceFunc(func() { s.innerLine.Release(hold) }); req.Answered() {
 				p.leaveLine()

@@ -18,6 +18,9 @@ const (
 	largePageBytes = MaxPageBytes / 2
 	// While other accounts use the lane, a large scan fetches no more in a round than an ordinary one may.
 	sharedRoundBytes = maxChecks * usualRecordBytes
+	// A scan whose turn comes with less than one part in so many of its time left is refused. In a crowd every turn would otherwise
+	// go to one that is about to time out.
+	readingShare = 3
 )
 
 // largeScans are an account's scans that wait for their turn.
@@ -60,6 +63,7 @@ func (s *Server) queueLarge(next largeScan) {
 	queued := cmp.Or(s.large[account], &largeScans{})
 	s.large[account] = queued
 	queued.count, queued.value, queued.recordBytes = queued.count+1, next.plan.Value, next.recordBytes
+	refuseAt := next.req.Deadline - (next.req.Deadline-s.env.Now())/readingShare
 	s.env.Schedule(cause.Lookup, next.req, func(finish func()) {
 		queued.count--
 		if queued.count == 0 {
@@ -68,6 +72,11 @@ func (s *Server) queueLarge(next largeScan) {
 		if next.req.Abandoned() {
 			finish()
 			next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
+			return
+		}
+		if !next.req.Answered() && s.env.Now() > refuseAt {
+			finish()
+			next.req.Fail(shard.Overloaded(s.env, cause.Lookup, cause.ShardRequests, "shard %d has too many pages of large records to read", s.state.ID))
 			return
 		}
 		if s.env.Allowance(cause.Lookup, account) < 1 {

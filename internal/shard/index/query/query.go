@@ -285,7 +285,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	if req.GetRelay() != nil && len(p.positions) == 0 {
 		window /= relayedDivisor
 	}
-	window = max(window, time.Duration(s.checks)*windowPerCheck)
+	window = max(window, time.Duration(s.checks)*windowPerCheck, time.Duration(s.queuedScans-manyQueuedScans)*windowPerQueuedScan)
 	if len(s.windows.atGate) > 0 {
 		window = maxWindow
 	}

@@ -25,6 +25,8 @@ type pacedJob struct {
 	run     func(finish func())
 }
 
+func (j pacedJob) ended() bool { return j.request != nil && j.request.Answered() }
+
 // Schedule runs a job in a later event, when its class has the time (classes.go). The job must call finish, and further
 // calls do nothing. The request may be nil. Once that is answered the job need not wait, and must cost next to nothing.
 func (l *Lane) Schedule(class cause.Class, account uint64, request Request, job func(finish func())) {
@@ -46,7 +48,11 @@ func (l *Lane) startJobs(q *jobQueue) {
 		atOnce = classes[q.class].idleJobs
 	}
 	for len(q.waiting) > 0 && q.running < atOnce {
-		l.startJob(q, fifo.Pop(&q.waiting))
+		if job := fifo.Pop(&q.waiting); job.ended() {
+			job.run(func() {}) // If each of these took a turn, a crowd's would leave none for the others.
+		} else {
+			l.startJob(q, job)
+		}
 	}
 }
 
@@ -78,7 +84,7 @@ func (l *Lane) tickJobs(passed time.Duration) {
 	for _, q := range l.jobs { // A queue that a job adds meanwhile has its own timer.
 		var ended []pacedJob
 		q.waiting = slices.DeleteFunc(q.waiting, func(job pacedJob) bool {
-			answered := job.request != nil && job.request.Answered()
+			answered := job.ended()
 			if answered {
 				ended = append(ended, job)
 			}

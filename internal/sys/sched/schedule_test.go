@@ -101,3 +101,19 @@ func TestAnAccountsJobsTakeTurnsAndHoldUpNoOtherAccounts(t *testing.T) {
 		t.Errorf("%d queues are kept", len(d.jobs))
 	}
 }
+
+// In a crowd, requests time out faster than the lane takes turns.
+func TestJobsWhoseRequestsHaveEndedTakeNoTurnFromTheNext(t *testing.T) {
+	d, ended, began := newDiary(), answered(true), false
+	d.Schedule(cause.Lookup, 1, nil, func(func()) {})
+	for range 10 {
+		d.Schedule(cause.Lookup, 1, &ended, func(finish func()) { finish() })
+	}
+	d.Schedule(cause.Lookup, 1, nil, func(func()) { began = true })
+	d.Turn()
+	d.clock.now += classes[cause.Lookup].patience
+	d.Turn() // This ends the first job.
+	if d.Turn(); !began {
+		t.Error("the last job still waits")
+	}
+}

@@ -18,7 +18,7 @@ const (
 	largePageBytes = MaxPageBytes / 2
 	// While other accounts use the lane, a large scan fetches no more in a round than an ordinary one may.
 	sharedRoundBytes = maxChecks * usualRecordBytes
-	// A scan whose turn comes with less than one part in so many of its time left is refused. In a crowd every turn would otherwise
+	// A scan that still waits with one part in so many of its time left is refused. In a crowd every turn would otherwise
 	// go to one that is about to time out.
 	readingShare = 3
 )
@@ -63,8 +63,9 @@ func (s *Server) queueLarge(next largeScan) {
 	queued := cmp.Or(s.large[account], &largeScans{})
 	s.large[account] = queued
 	queued.count, queued.value, queued.recordBytes = queued.count+1, next.plan.Value, next.recordBytes
-	refuseAt := next.req.Deadline - (next.req.Deadline-s.env.Now())/readingShare
+	leave := s.refuseIfLate(next.req)
 	s.env.Schedule(cause.Lookup, next.req, func(finish func()) {
+		leave()
 		queued.count--
 		if queued.count == 0 {
 			delete(s.large, account)
@@ -72,11 +73,6 @@ func (s *Server) queueLarge(next largeScan) {
 		if next.req.Abandoned() {
 			finish()
 			next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
-			return
-		}
-		if !next.req.Answered() && s.env.Now() > refuseAt {
-			finish()
-			next.req.Fail(shard.Overloaded(s.env, cause.Lookup, cause.ShardRequests, "shard %d has too many pages of large records to read", s.state.ID))
 			return
 		}
 		if s.env.Allowance(cause.Lookup, account) < 1 {
@@ -87,4 +83,15 @@ func (s *Server) queueLarge(next largeScan) {
 			finish()
 		})
 	})
+}
+
+// refuseIfLate returns what ends a request's wait. Its timer does not keep the request after that.
+func (s *Server) refuseIfLate(waiting *shard.Request) (leave func()) {
+	left := waiting.Deadline - s.env.Now()
+	s.env.After(left-left/readingShare, func() {
+		if waiting != nil && !waiting.Answered() {
+			waiting.Fail(shard.Overloaded(s.env, cause.Lookup, cause.ShardRequests, "shard %d has too many pages of large records to read", s.state.ID))
+		}
+	})
+	return func() { waiting = nil }
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// Large writes take turns for so long after another tenant's small one. A tenant is an account's use of one table.
 	sharedFor = 2 * time.Second
-	// A large write that has waited this long for its turn is refused.
+	// A large write that has waited this long for its turn is refused, or for half of its time. It needs the rest to commit.
 	maxLargeWait = time.Second
 	// A turn waits for its write's answer, but not for that of a distant or dead shard.
 	turnAwaitsAnswer = 12 * time.Millisecond
@@ -54,7 +54,7 @@ func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 			w.replicas.Serve(id, waiting)
 		}
 	}
-	w.lane.After(min(maxLargeWait, r.Deadline-w.lane.Now()), func() {
+	w.lane.After(min(maxLargeWait, (r.Deadline-since)/2), func() {
 		if waiting := r; waiting != nil {
 			r = nil
 			turns.End(write)

@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -123,4 +124,19 @@ func TestATurnLastsWhileTheLogHoldsLargeWrites(t *testing.T) {
 	s.settle()
 	s.now += logPoll
 	s.expect("after the sync", 1, 1)
+}
+
+// A turn that came any later would be of no use, and the write's outcome would be unknown.
+func TestALargeWriteWithAShortTimeoutIsRefusedWhileItHasTimeLeft(t *testing.T) {
+	s := newTenants(t)
+	s.put(9, 1, 0)
+	s.put(1, 6, largeBytes)
+	var answer *wire.Reply
+	write := &wire.Request_Write{Write: &api.WriteRequest{Fields: make([]byte, largeBytes)}}
+	s.Submit(ownShard, &wire.Request{Account: 1, TimeoutMs: 20, Op: write}, nil, func(reply *wire.Reply) { answer = reply })
+	s.settle()
+	s.now += 10 * time.Millisecond
+	if s.settle(); answer.GetError().GetCode() != api.Error_OVERLOADED {
+		t.Errorf("after half of its time it has the answer %v", answer)
+	}
 }

@@ -740,6 +740,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Four bugs that only load or size could reach](bug-new-data-path.md)
 - [Two leads that are waits, and no bugs](bug-waits-that-stay.md)
 - [Two schedules that failed by false alarms](bug-two-last-seeds.md)
+- [A seed that failed by a late give-up](seed-of-a-late-give-up.md)
 - [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [What is left in queries and feeds, and why](left-in-queries-and-feeds.md)
 - [Cases of recovery that we looked at again, and did not fix](bug-recovery-cases-that-stay.md)

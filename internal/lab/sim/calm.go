@@ -105,6 +105,8 @@ func (l *workload) mustServe(end time.Duration, while string) {
 			c = persistent
 		}
 		var last *history.Op
+		var refusal *api.Error // The history has none for a try that is marked as a retry.
+		patient.onRefusal = func(e *api.Error) { refusal = e }
 		done := func() { last = c.lastTry }
 		asked := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
 		switch kind {
@@ -122,7 +124,7 @@ func (l *workload) mustServe(end time.Duration, while string) {
 		if last.Kind == history.KindQuery && l.superseded(x, asked) {
 			continue
 		}
-		if !last.Answered() && !l.metRebuild(last) {
+		if !last.Answered() && !l.metRebuild(last) && !l.metGiveUp(last, refusal) {
 			l.fail("a %s failed while %s: %s", last.Kind, while, last.Message)
 		}
 	}
@@ -162,6 +164,12 @@ func (l *workload) metRebuild(call *history.Op) bool {
 		built := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
 		return built.State != api.Index_READY || l.readyAt[built.Build] > call.Sent-healthyLag
 	})
+}
+
+// metGiveUp reports whether a claim was refused just after a give-up, which may have waited for a detour to the catalog. In the middle of
+// a move, that has a unique index's other replicas recover, and their shard must then catch up with its table as after reboots.
+func (l *workload) metGiveUp(call *history.Op, refusal *api.Error) bool {
+	return l.gaveUpAt != 0 && call.Sent < l.gaveUpAt+healthyLag && strings.Contains(refusal.GetMessage(), "yet to catch up with every shard")
 }
 
 // noteReady records when each build was first seen to be ready.

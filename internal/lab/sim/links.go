@@ -178,7 +178,11 @@ func (l *workload) cross(side []*machine) {
 		l.note("node %d is given up", l.lostNode)
 		lost := &wire.Lost{Nodes: []api.NodeID{l.lostNode}}
 		m.process.do(func() { m.process.host.GiveUp(lost) })
-		l.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) {})
+		l.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(_ *wire.CatalogReply, err *api.Error) {
+			if err == nil {
+				l.gaveUpAt = l.now
+			}
+		})
 	case l.maxLogBytes != 0 && l.chance(50):
 		l.pushOffChangeLog(oneOf(l.schedule, l.open, l.byEmail))
 	case !allConnected || !l.await("the shards to be whole while all were connected", l.whole):

@@ -1,6 +1,6 @@
 # An abandoned disk takes a restored node for rolled back, and shards stop (partly open)
 
-**Who found it.** Seed 9600571 of the simulation, at db4ece6da.
+**Who found it.** Seed 9600571 of the simulation, at db4ece6da, and then seed 11003546.
 
 **How it showed.** One machine's clock was hours behind. It rebooted, and then all three were restored to before that. After they had served for some seconds, a second machine came back on its abandoned disk.
 The first started again as after a reboot, and no shard served any more.
@@ -19,7 +19,8 @@ The node then needs that disk's answer, which does not come across a fork. And t
 
 **Fix.** A rank is the time in nanoseconds, and at least the last rank plus the clock's seconds since 1970. That step is worth under 2 s, so ranks do not run away from a right clock.
 
-**Test.** `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind`, which was the expected failure, and now has one, two and seven reboots. The seed passes.
+**Test.** `TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind`, which was the expected failure, and now has one, two and seven reboots. Both seeds pass.
+The longer ranks shift the schedules, so that alone shows little. But both also pass with only a step by the clock in the old unit, which leaves them as they were until the restore.
 
 **Cost.** A rank takes three more bytes in the node's record.
 

@@ -10,6 +10,7 @@
 (`-DNUMBERS=2 -DCAMPAIGNS=2 -DLED`), and holds with the same damage and without it. We did not read the trail. By reasoning, the recovery has numbered a new incarnation, which can outrank a copy that has
 recovered meanwhile, and only the missing answer would bring that copy's writes.
 
-**What is left to try.** A replica that knows its vote and its log's end could mend before it numbers an incarnation, and recover only if that fails. There was no time to model it.
+**What is left to try.** A replica that knows its vote and its log's end could mend before it numbers an incarnation, and recover only if that fails. We read the code for that, and left it. It takes a further phase, outside
+Raft and yet without a number, which every rule of package rejoin would have to allow for. It also needs proof that the damage has taken no crash vector, and would delay each recovery that mending cannot spare.
 
 **Test.** `TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode` is the expected failure.

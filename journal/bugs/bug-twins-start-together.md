@@ -15,5 +15,6 @@ An answer to `Discover` already shows whether a process serves, so no message ch
 We first meant to let the lower run go on at once. But the other may have taken its look before this one's port was open, and then both would run.
 
 **Test.** `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether`, which was the expected failure. Its other process now ends, as a real one does.
+On real processes both had exited in one of 20 starts, and now did in none of 30. Once one of the two stood by instead of exiting.
 
 **Cost.** A copy that is started while its original is starting can take 5 s longer to exit. It takes over if the original ends meanwhile, as it would if it were started then.

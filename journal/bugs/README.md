@@ -520,6 +520,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A short stall of a node failed `replicas verify`](bug-short-stall-fails-replicas-verify.md)
 - [A cursor was refused without a move](bug-cursor-refused-without-a-move.md)
 - [The segments of an inexact scan lack a row that has just changed its value (open)](bug-segments-lack-a-moved-row.md)
+- [A fault run could fail for lack of answers while none was allowed](bug-fault-runs-count-their-downtimes.md)
 - [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
@@ -740,6 +741,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Four bugs that only load or size could reach](bug-new-data-path.md)
 - [Two leads that are waits, and no bugs](bug-waits-that-stay.md)
 - [Two schedules that failed by false alarms](bug-two-last-seeds.md)
+- [A seed that failed by a late give-up](seed-of-a-late-give-up.md)
 - [Tries at a bad sector, a very slow copy, and a bound on memory (open)](tries-at-sectors-copies-and-memory.md)
 - [What is left in queries and feeds, and why](left-in-queries-and-feeds.md)
 - [Cases of recovery that we looked at again, and did not fix](bug-recovery-cases-that-stay.md)

@@ -522,6 +522,9 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [The segments of an inexact scan lack a row that has just changed its value (open)](bug-segments-lack-a-moved-row.md)
 - [A fault run could fail for lack of answers while none was allowed](bug-fault-runs-count-their-downtimes.md)
 - [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)
+- [The top merchant's pages collapsed behind its pages with bounds](bug-top-merchants-pages-collapse.md)
+- [Three queues served only the requests that were about to time out](bug-queues-serve-the-expiring.md)
+- [A long count beside a short one crashed its node](bug-two-counts-crash-a-node.md)
 - [`restore --at` lacked writes after a jump that no cut had seen](bug-jump-between-two-cuts.md)
 - [Two wrong answers that earlier formats leave behind](left-from-before-format-7.md)
 - [A copy that was started twice shut out its paused original](bug-copy-started-twice.md)

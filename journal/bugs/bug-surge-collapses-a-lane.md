@@ -68,10 +68,40 @@ The first run's logins had collapsed before the flood too, so their capacity was
   (05c4d890). That gave 49, 95 and 41 thousand. But the old program had 84 between them, and the machine was busy, so this shows little.
   **It is taken out again,** since [a node stalled](bug-short-stall-fails-replicas-verify.md) in both runs of CI that had it. So on shared CPUs a flood of lookups leaves less than before the bound.
 
+## Two more causes, and a try that fell short
+
+We traced a flood of logins again, on three nodes that shared one CPU.
+
+- **The bound waited for a tick, and the surge kept that tick away.** A lane had none for 2 s, while the driver that stood in read every socket. It then had 24,938 open, under a bound of 5,120.
+  Leases last 2 s, and the profile showed logins reading their base shards. Now a request finds the surge by itself once a tick is late, by the arrivals since the last.
+  A mere stall and a failover's burst are exempt as before (`TestASurgeIsBoundedThoughItKeepsTheLaneFromItsNextTick`).
+- **Refusals took the time for answers.** With that change alone, 6,613 logins a second were answered of 160,000, against 6,742 before. So the Go client now throttles itself, after the adaptive throttling
+  in Google's book on site reliability (`dispatch/throttle.go`, `client/throttle_test.go`). It goes by one lane's refusals, since those alone fall on all keys alike.
+  With both it was 35,804, and with the throttle alone 14,356. The capacity was about 40,000. These are single runs on a very busy machine, and the same run with both answered only 11,840 of 40,000.
+
+The first test of each failed without its change. Then we timed both against 9da4970ae on a machine of its own, in turn: three nodes on three shared CPUs, 30,000 accounts and orders, 4 s at each rate, and no warm-up.
+
+| Thousands answered a second | 9da4970ae | 48541f4d3 |
+|---|---|---|
+| Logins, 120,000 offered | 9.8, 71.6, 34.7 | 25.3, 59.1, 54.1 |
+| Logins, 400,000 offered | 22.1, 13.8, 21.5 | **5.9,** 52.6, **17.8** |
+| Pages, 105,000 offered | 25.0, 87.1, 39.5 | 51.1, 71.2, 70.2 |
+| Pages, 350,000 offered | 16.2, 11.5, 8.0 | 25.4, **8.7,** 19.4 |
+
+**That is no cure.** The floods' mean rose from 15 to 22 thousand, which is within the spread, and the best seconds had 93 and 106. Some seconds had next to none, with either program.
+
+An earlier series was spoiled by its host, which withheld a quarter to a third of the CPU. Its floods had 6, 13 and 17 thousand logins and 6, 9 and 6 thousand pages without the changes.
+With them, and with a quota that kept 90% of what was answered instead of half, they had 6, 30 and 21, and 23, 17 and 24. Both series lean the same way, so we kept the two changes. That floor was never tried by itself, so we left it.
+
+**The cost.** For up to 100 ms after a lane's last refusal, a client may refuse a lookup that the lane would have taken. If the shard has just moved, that is up to 15 in a row.
+
 ## What is left
 
-A refusal of a login costs the node nearly what the login does, since both are mostly system calls. So the delay can stay high however far the quota is cut, and goodput sinks for nothing.
-The next try should have the Go client refuse a share of its own calls while a node refuses it, as in the adaptive throttling of Google's book on site reliability.
+**A flood of lookups still leaves far less than 80% on shared CPUs.** We have no trace of a dead second with the changes on a quiet machine. These are our leads.
+
+- One trace still had 24,974 open. A peer that counts as down begins a failover's burst, which lifts the bound for 2 s, and a flood itself makes peers seem down.
+- A node that is too busy to read its sockets refuses nothing. Its clients suspect it, throttle nothing, and ask its followers, which read each login's base shard.
+- In these virtual machines, touching new memory took up to a third of a node's CPU in a surge.
 
 After a cut the quota also grows by only 2% a tick until the lane has been nearly idle for eight, which leaves a dip of one or two seconds.
 

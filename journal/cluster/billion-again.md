@@ -89,6 +89,8 @@ A leader that is behind has 2,048 of those. So the wait makes the work. In two p
 **What we tried.** On one machine we gave one merchant the same rates, and then twice as much, and stopped the nodes for two thirds of the time or for a second. Calls failed meanwhile, but pages stayed cheap, and it did not last. We could add no delay between the nodes there.
 So we changed nothing: an ordered index of those changes would be one more way to a wrong page, with no run to show its gain. `TestAPageThatMissesTheCacheCostsNoMoreAtALeaderThatIsBehind` is an expected failure for that cost alone.
 
+**Later** we found that the pages with bounds were the benchmark's probes, and [mended the queue that they filled](../bugs/bug-top-merchants-pages-collapse.md).
+
 **Next,** take profiles of the three nodes in the first seconds of a run. Three servers and four generators with only that merchant may be enough.
 
 ## What the full size needs

@@ -90,7 +90,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A `request_id` after very many changes | `TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing`, `TestATablesAdminHasNoChangeOfItsOtherAdminsRefused` | |
 | A node passes `--memory` | `TestAFullPoolFitsBesideTheNodesOtherBudgets` | |
 | Reads that are not prefetched | `TestNoLaneWaitsForASlowReadDuringABuild` | Splits and restores. The reads that it counts are nearly all those of a check in `applyClaim` that releases lack, so it does not show the build's own. |
-| The busiest value's pages collapse | `TestAPageThatMissesTheCacheCostsNoMoreAtALeaderThatIsBehind` | The collapse itself, which only machines have shown. This is the cost that we suspect. |
+| A busy value's pages with bounds cost more at a leader that is behind | `TestAPageThatMissesTheCacheCostsNoMoreAtALeaderThatIsBehind` |  |
 | Large entries put an index behind | `TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` | |
 | A marked row waits for its stalled shard | `TestTheMarkOfAWriteThatWasNeverProposedStopsNoPage` | The other cases beside a stalled shard |
 | A rebuild ends walks | `TestAMoveInAnotherIndexOfTheSameOrderEndsNoWalkAtARebuild` | |

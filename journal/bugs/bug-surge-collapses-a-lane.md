@@ -90,7 +90,7 @@ The first test of each failed without its change. Then we timed both against 9da
 
 **That is no cure.** The floods' mean rose from 15 to 22 thousand, which is within the spread, and the best seconds had 93 and 106. Some seconds had next to none, with either program.
 
-An earlier series was spoiled by its host, which withheld a quarter to a third of the CPU. Its floods had 6, 13 and 17 thousand logins and 6, 9 and 6 thousand pages without the changes.
+An earlier series was spoiled by its host, which withheld a fifth to a third of the CPU. Its floods had 6, 13 and 17 thousand logins and 6, 9 and 6 thousand pages without the changes.
 With them, and with a quota that kept 90% of what was answered instead of half, they had 6, 30 and 21, and 23, 17 and 24. Both series lean the same way, so we kept the two changes. That floor was never tried by itself, so we left it.
 
 **The cost.** For up to 100 ms after a lane's last refusal, a client may refuse a lookup that the lane would have taken. If the shard has just moved, that is up to 15 in a row.

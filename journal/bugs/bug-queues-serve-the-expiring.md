@@ -8,7 +8,7 @@ Each queue was first in, first out, and let a request wait for all of its time. 
 |---|---|---|---|
 | The gate of costly pages, which refused only after a fixed second | With a timeout of 1 s, 2,400 full pages a second fell to 3. | A third of a call's time stands for that second. At twice a capacity of 2,578, 2,412 were answered. | `TestACrowdWithAShortTimeoutGetsAsManyPagesAsTheGateLetsIn` |
 | Pages of large records, which refused none | 400 pages of 1 MB a second fell to 3. | A page is refused after two thirds of its time. On a busy machine, 67 a second were answered before the crowd, and 114 in it. | `TestACrowdOnPagesOfLargeRecordsGetsAsManyAsCanBeRead` |
-| Large writes beside another tenant | With a timeout of 1 s, 830 a second fell to 43, and the rest were `outcome_unknown`. | A write is refused after half of its time. | `TestALargeWriteWithAShortTimeoutIsRefusedWhileItHasTimeLeft` |
+| Large writes beside another tenant | With a timeout of 1 s, 830 a second fell to 43, and the rest were `outcome_unknown`. | A write is refused after half of its time. At a capacity of 606, 743 were acknowledged. | `TestALargeWriteWithAShortTimeoutIsRefusedWhileItHasTimeLeft` |
 
 Each test failed without its fix. The new figures are one run each of the finder's scripts.
 

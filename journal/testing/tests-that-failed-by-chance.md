@@ -28,6 +28,16 @@ None of these was the product's fault.
 
 We broke the product in fifteen ways, such as not shunning a late follower, letting go of an inquiry early, or reading one socket without end. The changed tests caught all but one: a link that never suspects its node, for which the probes of slow calls stand in.
 
+## Tests that start processes
+
+Threads of the tests and of their nodes were held about twice a second. The 64 tests that are new since 0.2.0 in six packages passed three times each.
+
+`TestANodeRepairsDamageToAnyFile` failed in two of its five cases, at a load of 250: all replicas were healthy, but for a minute some shard was not with its preferred leader.
+Another run passed, and its metrics showed hand-overs for `lane_busy` in every case. A lane that is late under load gives leaders away, and keeps them away twice or four times as long at each relapse, for up to ten minutes.
+So the product does not promise what the tests waited for, and about 60 waits in `test/durability`, `test/client` and `test/process` had that flaw.
+They wait for the same condition as before. Their minute now counts only while something else is amiss, up to eleven minutes in all (`localtest.Await`).
+We did not drop the condition, since it shows that a repaired node can lead again. The cost is that a leader which never returns fails a test only after twelve minutes.
+
 ## Why bubbles
 
 Earlier mends of these tests had each allowed for one stall: three tries, a tenth of the queries, a longer silence. Each left another timer that could fire.

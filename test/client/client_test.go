@@ -81,15 +81,19 @@ func (r *rig) await(what string, holds func() bool) {
 
 // settle waits until every shard is whole, and led by the node that should lead it.
 func (r *rig) settle() {
-	r.await("all shards are as they should be", func() bool {
+	r.Helper()
+	r.check(localtest.Await(time.Minute, 20*time.Millisecond, func() error {
 		status, err := r.client.Status(r.Context(), &api.StatusRequest{})
-		for _, s := range status.GetShards() {
-			if s.Leader != s.Shard.PreferredLeader || int(s.HealthyReplicas) < len(s.Shard.Members) {
-				return false
+		if err != nil {
+			return err
+		}
+		for _, s := range status.Shards {
+			if int(s.HealthyReplicas) < len(s.Shard.Members) {
+				return fmt.Errorf("a shard is not whole: %v", s)
 			}
 		}
-		return err == nil
-	})
+		return localtest.LeadersHome(status)
+	}))
 }
 
 // paced starts calls on schedule, however long earlier ones take, until the

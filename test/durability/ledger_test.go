@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
 const (
@@ -36,12 +37,7 @@ func must(t *testing.T, err error) {
 // eventually waits until check has no complaint.
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
-		if err := check(); err == nil || time.Now().After(deadline) {
-			must(t, err)
-			return
-		}
-	}
+	must(t, localtest.Await(waitTimeout, 50*time.Millisecond, check))
 }
 
 func dial(t *testing.T, addresses []string) *client.Client {
@@ -226,11 +222,11 @@ func (l *ledger) awaitStatus(check func(*api.StatusReply) error) (last *api.Stat
 // settled holds when every shard has three healthy replicas, and the leader that it should.
 func settled(status *api.StatusReply) error {
 	for _, s := range status.Shards {
-		if len(s.Shard.Members) < 3 || int(s.HealthyReplicas) != len(s.Shard.Members) || len(s.Shard.Joining) > 0 || s.Leader != s.Shard.PreferredLeader {
+		if len(s.Shard.Members) < 3 || int(s.HealthyReplicas) != len(s.Shard.Members) || len(s.Shard.Joining) > 0 {
 			return fmt.Errorf("a shard has not settled: %v", s)
 		}
 	}
-	return nil
+	return localtest.LeadersHome(status)
 }
 
 func healthy(status *api.StatusReply) error {

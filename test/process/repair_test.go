@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,21 +19,24 @@ import (
 func awaitShares(t *testing.T, c *client.Client, names ...string) {
 	t.Helper()
 	start := time.Now()
-	eventually(t, "even shares", func() bool {
+	must(t, localtest.Await(waitTimeout, 20*time.Millisecond, func() error {
 		now := status(t, c)
 		for _, s := range now.Shards {
-			if len(s.Shard.Members) != 3 || s.HealthyReplicas != 3 || s.Leader != s.Shard.PreferredLeader {
-				return false
+			if len(s.Shard.Members) != 3 || s.HealthyReplicas != 3 {
+				return fmt.Errorf("a shard is not whole: %v", s)
 			}
 		}
 		share := 3 * len(now.Shards) / len(names)
-		return !slices.ContainsFunc(now.Nodes, func(n *api.NodeStatus) bool {
+		if slices.ContainsFunc(now.Nodes, func(n *api.NodeStatus) bool {
 			if slices.Contains(names, n.Node.Name) {
 				return !n.Up || int(n.Replicas) < share-1 || int(n.Replicas) > share+2
 			}
 			return n.Replicas > 0
-		})
-	})
+		}) {
+			return fmt.Errorf("the shares are not even: %v", now.Nodes)
+		}
+		return localtest.LeadersHome(now)
+	}))
 	t.Logf("%v hold the shards after %v", names, time.Since(start).Round(time.Millisecond))
 }
 

@@ -1,6 +1,6 @@
 # During an upgrade, tables with feeds took no writes without the catalog
 
-**Who found it.** The test of the promises, on real processes. This round's fix for clocks had caused it.
+**Who found it.** The test of the promises, on real processes. A recent fix for clocks had caused it.
 
 **How it showed.** An upgrade was unfinished, the catalog was down, and nodes were paused for over 3 s. Their shards then refused
 every write to a table with a feed.

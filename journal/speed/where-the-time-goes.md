@@ -14,7 +14,7 @@ They get four cores each, and the load comes from 16 more. `bench/timeline.py` r
 
 After that run we asked two more:
 
-3. **Where does the time go at the customer's full size:** 6.4 billion records on 900 nodes, with 300 base shards? A shard is then 6.4 times as large, and has its node nearly to itself.
+3. **Where does the time go at Quillmart's full size:** 6.4 billion records on 900 nodes, with 300 base shards? A shard is then 6.4 times as large, and has its node nearly to itself.
 4. **Do 900 nodes carry the peak across a real network,** through a zone's cut and a power cut?
 
 The records take 5.5 TB in replicas of 6 GB, so 450 machines are the fewest that have room. Each has two cores and runs two nodes. 900 machines of one core would leave no core for the tunnel beside a busy lane.

@@ -73,7 +73,7 @@ The simulation dated a logged refusal from the first retry. It now dates it from
 Seeds 1 to 700 passed, and so did the fifteen canaries. Of 1,500 new seeds one failed, for [a bug](../bugs/bug-abandoned-disk-outranks-a-restored-node.md). One chaos run of 70 s with reshardings and rebuilds
 held, with 77 refused cursors. Of two outside runs, the first had three breaches from a slip in the new rule for restores, and the second held.
 
-The short chaos runs answered as many calls as before this round of fixes, side by side at a load of 30 to 40: 86% and 93% of gets, against 86% and 87%. So the 40% in CI came from its load of over 150.
+The short chaos runs answered as many calls as before these fixes, side by side at a load of 30 to 40: 86% and 93% of gets, against 86% and 87%. So the 40% in CI came from its load of over 150.
 
 **Not traced:** "indexing is held back" in `TestRaces` got `unavailable` for `not_current` in four runs out of four at a load over 150, and later in one query out of 25. The code from before this work passed
 three runs and twelve queries, and nothing in the change bears on that path that we could see. In the one case with logs no leader had changed. Other answers were up to 0.3 s late, and the client allows 0.5 s.

@@ -95,3 +95,23 @@ A verdict is by reading only, unless it says what was run.
 
 **After that review,** the Python and TypeScript tests of revocation lists failed in CI. They make a list by a `certs revoke` that reaches no node, which now needs `--force`, so they give that flag.
 The two tests of `restore --at` after fast clocks wait another 5 s for a moment that is restored, and one demands a refusal 9 s after the step instead of 4.
+
+## With the mends of tests that failed by chance
+
+A model that had written none of the changes read every removed or altered line of the tests, the checkers, the simulation and the models since 9da4970ae.
+A verdict is by reading only, unless it says what was run. [Another entry](tests-that-failed-by-chance.md) has the causes.
+
+| Test | Change and reason | Review |
+|---|---|---|
+| The checker's rule on refused cursors | It also accepts a row that [left the value and came back across the cursor](../bugs/bug-cursor-refused-without-a-move.md), if the row was there during one of the two calls. | **Looser, and right.** Such a walk would have the row twice or not at all, and the API now names the case. A history does not show whether a page checked its rows, so the excuse holds for leased pages too. Run: the schedules still catch `cursor-expires-at-any-move` by this rule, at seed 7, and `walk-ignores-crossings` at seed 16. |
+| Chaos's rule of progress | Failed calls that lie wholly within [a downtime](../bugs/bug-fault-runs-count-their-downtimes.md) do not count. | **Looser, and right.** No store may answer those. In the run of mistaken copies, 30% of what is left can be about 20% of all calls. Starting and recovering still count against the store, and answers from a downtime are still checked. If a kill coincides with another node's start, a downtime may last until the next node is revived. |
+| The simulation's excuse `metGiveUp` | A unique index may say that it has yet to catch up, for 2 s after [a give-up](../bugs/seed-of-a-late-give-up.md) beside broken links. | **Looser, and a little more than its reason needs.** The wait is by design, and the promises now list it. But the excuse does not ask whether that shard was moving, and allows 2 s where 0.3 were seen. It covers one message, in one kind of schedule. |
+| The waits for preferred leaders in `test/durability`, `test/client` and `test/process` | The minute begins again whenever only leaders are away, for up to 11 minutes. A lane that was late may keep them away for ten. | **Looser, and right.** The conditions are the same. But no test of real processes now holds a leader's return to a minute, and a shard that is whole only now and then has 12 minutes to stay so. Run: a return that waits for two minutes fails `TestAReturningNodeTakesItsLoadGradually`. |
+| The eight waits in `pebblekv` | They last ten minutes and not one. Two had run out beside the package's other tests. | Seven only end a hang, and are as strict. **`TestADroppedSpaceGivesItsDiskBackWithoutFurtherWrites` is looser, though it had not failed.** Its minute was that of [the guide](../../docs/troubleshooting.md#a-full-disk). Run: it passes if the engine looks for drops only every 90 s. That is bearable, since `TestADropGivesItsSpaceBackOnAQuietNode` still holds a real node to the minute. |
+| `TestConnectionsThatHaveNotShakenHandsMakeWay` | Any of the older half may go, and not only the oldest. | **Looser, and right.** That is the rule of `weakest`, and another test has the order. Run: it fails if nobody is evicted. |
+| `TestEachInterruptEndsOneAwait` | It asks the kernel, and not `Readable`. | Stricter: it also wants the bell to ring first. Run: it fails with a bell that goes on ringing, and with one that rings only once. |
+| `TestASocketThatIsNeverEmptyStarvesNoOtherAndCanBeStopped` | Its reader sleeps at every sixteenth read. | As strict. Run: both forms hang if a poll reads until the socket is empty. Neither notices the loss of `ReadsPerPoll` alone, since a short read ends the poll too. |
+| The eight tests of attestations | They run on a fake clock, and count exactly. | Stricter. The test of a late follower now also wants it asked again after 5 s, and the mute follower's test has its 100 queries. Run: they fail without shunning, without the rest, without the link's hold on an inquiry, and with `second-follower-is-not-asked`. |
+| The client's tests on fake nodes, and that of the log's queue | They run on a fake clock. | As strict: no assertion has changed. Their sockets ignore deadlines, and are no longer TCP's. **Looser with a `Loop`,** where no call counts as slow. The same cases still have slow calls without one. |
+| The expected failures for twins and for an abandoned disk | They are tests. The second is still expected to fail after nine reboots. | Stricter. Run: the test of twins fails if both wait. It covers only `refuseCopy`, and not the later looks. |
+| `TestAnOperatorsCheckWaitsOutAShortStall`, and two planted bugs | They follow the new code. | Stricter, and the same bugs. Run: both are caught. |

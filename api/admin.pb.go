@@ -785,7 +785,7 @@ type FollowBackup struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Without cuts.
 	Following *Following `protobuf:"bytes,2,opt,name=following,proto3" json:"following,omitempty"`
-	// The cluster was promoted from the backup's cluster, which has not taken over from it since. From data format 7 on.
+	// The writes have not passed from this cluster to the backup's since its promotion, by any way. From data format 7 on.
 	UndoesTrial   bool `protobuf:"varint,3,opt,name=undoes_trial,json=undoesTrial,proto3" json:"undoes_trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -852,7 +852,9 @@ type Promote struct {
 	// It may have only a part of a cut.
 	AcceptPartialCut bool `protobuf:"varint,3,opt,name=accept_partial_cut,json=acceptPartialCut,proto3" json:"accept_partial_cut,omitempty"`
 	// The latest stamp of any write that the other cluster has decided, if the caller knows it. 0 says that there is none.
-	LastStampMs   *int64 `protobuf:"varint,4,opt,name=last_stamp_ms,json=lastStampMs,proto3,oneof" json:"last_stamp_ms,omitempty"`
+	LastStampMs *int64 `protobuf:"varint,4,opt,name=last_stamp_ms,json=lastStampMs,proto3,oneof" json:"last_stamp_ms,omitempty"`
+	// As in Promotion.
+	Earlier       []*Promotion `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +915,13 @@ func (x *Promote) GetLastStampMs() int64 {
 		return *x.LastStampMs
 	}
 	return 0
+}
+
+func (x *Promote) GetEarlier() []*Promotion {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // Demote stops all writes, or notes that a backup has all that came before.
@@ -993,7 +1002,9 @@ type FollowKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*APIKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The first 8 bytes of the hash of each key that the backup has. Those that are not among `keys` stay as they are.
-	Kept          []byte `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept []byte `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The cut that they are of. From data format 7 on.
+	CutUs         int64 `protobuf:"varint,3,opt,name=cut_us,json=cutUs,proto3" json:"cut_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1051,13 @@ func (x *FollowKeys) GetKept() []byte {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *FollowKeys) GetCutUs() int64 {
+	if x != nil {
+		return x.CutUs
+	}
+	return 0
 }
 
 type CreateTable struct {
@@ -3002,8 +3020,10 @@ func (x *StatusReply) GetClockSteps() []*ClockStep {
 type ClockStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In milliseconds since 1970.
-	FromMs        int64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	ToMs          int64 `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	FromMs int64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs   int64 `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// A step back that no leader saw may have been from up to so much earlier.
+	UnsureMs      int64 `protobuf:"varint,3,opt,name=unsure_ms,json=unsureMs,proto3" json:"unsure_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3048,6 +3068,13 @@ func (x *ClockStep) GetFromMs() int64 {
 func (x *ClockStep) GetToMs() int64 {
 	if x != nil {
 		return x.ToMs
+	}
+	return 0
+}
+
+func (x *ClockStep) GetUnsureMs() int64 {
+	if x != nil {
+		return x.UnsureMs
 	}
 	return 0
 }
@@ -3823,23 +3850,25 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fFollowBackup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\tfollowing\x18\x02 \x01(\v2\x18.ledgerline.v1.FollowingR\tfollowing\x12!\n" +
-	"\fundoes_trial\x18\x03 \x01(\bR\vundoesTrial\"\xa7\x01\n" +
+	"\fundoes_trial\x18\x03 \x01(\bR\vundoesTrial\"\xdb\x01\n" +
 	"\aPromote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"demoted_us\x18\x02 \x01(\x03R\tdemotedUs\x12,\n" +
 	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\x12'\n" +
-	"\rlast_stamp_ms\x18\x04 \x01(\x03H\x00R\vlastStampMs\x88\x01\x01B\x10\n" +
+	"\rlast_stamp_ms\x18\x04 \x01(\x03H\x00R\vlastStampMs\x88\x01\x01\x122\n" +
+	"\aearlier\x18\x05 \x03(\v2\x18.ledgerline.v1.PromotionR\aearlierB\x10\n" +
 	"\x0e_last_stamp_ms\"m\n" +
 	"\x06Demote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1c\n" +
-	"\tsucceeded\x18\x04 \x01(\bR\tsucceeded\"K\n" +
+	"\tsucceeded\x18\x04 \x01(\bR\tsucceeded\"b\n" +
 	"\n" +
 	"FollowKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\fR\x04kept\"\xed\x03\n" +
+	"\x04kept\x18\x02 \x01(\fR\x04kept\x12\x15\n" +
+	"\x06cut_us\x18\x03 \x01(\x03R\x05cutUs\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
@@ -4013,10 +4042,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\x12$\n" +
 	"\x0eagreed_time_ms\x18? \x01(\x03R\fagreedTimeMs\x129\n" +
 	"\vclock_steps\x18@ \x03(\v2\x18.ledgerline.v1.ClockStepR\n" +
-	"clockSteps\"9\n" +
+	"clockSteps\"V\n" +
 	"\tClockStep\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xc1\x03\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\x12\x1b\n" +
+	"\tunsure_ms\x18\x03 \x01(\x03R\bunsureMs\"\xc1\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -4157,29 +4187,30 @@ var file_api_admin_proto_goTypes = []any{
 	(*APIKey)(nil),               // 43: ledgerline.v1.APIKey
 	(*Setting)(nil),              // 44: ledgerline.v1.Setting
 	(*Following)(nil),            // 45: ledgerline.v1.Following
-	(*FieldType)(nil),            // 46: ledgerline.v1.FieldType
-	(*Label)(nil),                // 47: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 48: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 49: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 50: ledgerline.v1.IndexDefinition
-	(*Unindexable)(nil),          // 51: ledgerline.v1.Unindexable
-	(*Index)(nil),                // 52: ledgerline.v1.Index
-	(*Spread)(nil),               // 53: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 54: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 55: ledgerline.v1.Progress
-	(*Node)(nil),                 // 56: ledgerline.v1.Node
-	(*Disk)(nil),                 // 57: ledgerline.v1.Disk
-	(*Shard)(nil),                // 58: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 59: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 60: ledgerline.v1.CheckReplicasRequest
-	(*TrailRequest)(nil),         // 61: ledgerline.v1.TrailRequest
-	(*TopRequest)(nil),           // 62: ledgerline.v1.TopRequest
-	(*LoadBackupRequest)(nil),    // 63: ledgerline.v1.LoadBackupRequest
-	(*Delta)(nil),                // 64: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 65: ledgerline.v1.CheckReplicasReply
-	(*TrailReply)(nil),           // 66: ledgerline.v1.TrailReply
-	(*TopReply)(nil),             // 67: ledgerline.v1.TopReply
-	(*LoadBackupReply)(nil),      // 68: ledgerline.v1.LoadBackupReply
+	(*Promotion)(nil),            // 46: ledgerline.v1.Promotion
+	(*FieldType)(nil),            // 47: ledgerline.v1.FieldType
+	(*Label)(nil),                // 48: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 49: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 50: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 51: ledgerline.v1.IndexDefinition
+	(*Unindexable)(nil),          // 52: ledgerline.v1.Unindexable
+	(*Index)(nil),                // 53: ledgerline.v1.Index
+	(*Spread)(nil),               // 54: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 55: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 56: ledgerline.v1.Progress
+	(*Node)(nil),                 // 57: ledgerline.v1.Node
+	(*Disk)(nil),                 // 58: ledgerline.v1.Disk
+	(*Shard)(nil),                // 59: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 60: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 61: ledgerline.v1.CheckReplicasRequest
+	(*TrailRequest)(nil),         // 62: ledgerline.v1.TrailRequest
+	(*TopRequest)(nil),           // 63: ledgerline.v1.TopRequest
+	(*LoadBackupRequest)(nil),    // 64: ledgerline.v1.LoadBackupRequest
+	(*Delta)(nil),                // 65: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 66: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 67: ledgerline.v1.TrailReply
+	(*TopReply)(nil),             // 68: ledgerline.v1.TopReply
+	(*LoadBackupReply)(nil),      // 69: ledgerline.v1.LoadBackupReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	8,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -4202,77 +4233,78 @@ var file_api_admin_proto_depIdxs = []int32{
 	2,  // 17: ledgerline.v1.AlterRequest.limit_api_key:type_name -> ledgerline.v1.LimitAPIKey
 	44, // 18: ledgerline.v1.AlterRequest.set_setting:type_name -> ledgerline.v1.Setting
 	45, // 19: ledgerline.v1.FollowBackup.following:type_name -> ledgerline.v1.Following
-	43, // 20: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
-	46, // 21: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	47, // 22: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
-	15, // 23: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	48, // 24: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	49, // 25: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	47, // 26: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	48, // 27: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	48, // 28: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
-	17, // 29: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	50, // 30: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	51, // 31: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
-	17, // 32: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	52, // 33: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	53, // 34: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	54, // 35: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
-	23, // 36: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	54, // 37: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
-	0,  // 38: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	30, // 39: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	34, // 40: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	39, // 41: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	20, // 42: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	44, // 43: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
-	55, // 44: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	33, // 45: ledgerline.v1.StatusReply.clock_steps:type_name -> ledgerline.v1.ClockStep
-	56, // 46: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	57, // 47: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	37, // 48: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	36, // 49: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	35, // 50: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	38, // 51: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	38, // 52: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	58, // 53: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	59, // 54: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	41, // 55: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 56: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	3,  // 57: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	17, // 58: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	15, // 59: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
-	55, // 60: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
-	21, // 61: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	60, // 62: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	31, // 63: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	40, // 64: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	61, // 65: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
-	24, // 66: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	25, // 67: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	28, // 68: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	62, // 69: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
-	63, // 70: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
-	64, // 71: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	19, // 72: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	20, // 73: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	16, // 74: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
-	55, // 75: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	22, // 76: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	65, // 77: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	32, // 78: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	42, // 79: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	66, // 80: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
-	27, // 81: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	26, // 82: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	29, // 83: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	67, // 84: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
-	68, // 85: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
-	71, // [71:86] is the sub-list for method output_type
-	56, // [56:71] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	46, // 20: ledgerline.v1.Promote.earlier:type_name -> ledgerline.v1.Promotion
+	43, // 21: ledgerline.v1.FollowKeys.keys:type_name -> ledgerline.v1.APIKey
+	47, // 22: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	48, // 23: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	15, // 24: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	49, // 25: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	50, // 26: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	48, // 27: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	49, // 28: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	49, // 29: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	17, // 30: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	51, // 31: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	52, // 32: ledgerline.v1.IndexSample.misfits:type_name -> ledgerline.v1.Unindexable
+	17, // 33: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	53, // 34: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	54, // 35: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	55, // 36: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	23, // 37: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	55, // 38: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 39: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	30, // 40: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	34, // 41: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	39, // 42: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	20, // 43: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	44, // 44: ledgerline.v1.StatusReply.settings:type_name -> ledgerline.v1.Setting
+	56, // 45: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	33, // 46: ledgerline.v1.StatusReply.clock_steps:type_name -> ledgerline.v1.ClockStep
+	57, // 47: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	58, // 48: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	37, // 49: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	36, // 50: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	35, // 51: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	38, // 52: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	38, // 53: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	59, // 54: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	60, // 55: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	41, // 56: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 57: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	3,  // 58: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	17, // 59: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	15, // 60: ledgerline.v1.Admin.SampleIndex:input_type -> ledgerline.v1.CreateIndex
+	56, // 61: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	21, // 62: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	61, // 63: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	31, // 64: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	40, // 65: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	62, // 66: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	24, // 67: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	25, // 68: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	28, // 69: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	63, // 70: ledgerline.v1.Admin.Top:input_type -> ledgerline.v1.TopRequest
+	64, // 71: ledgerline.v1.Admin.LoadBackup:input_type -> ledgerline.v1.LoadBackupRequest
+	65, // 72: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	19, // 73: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	20, // 74: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	16, // 75: ledgerline.v1.Admin.SampleIndex:output_type -> ledgerline.v1.IndexSample
+	56, // 76: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	22, // 77: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	66, // 78: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	32, // 79: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	42, // 80: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	67, // 81: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	27, // 82: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	26, // 83: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	29, // 84: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	68, // 85: ledgerline.v1.Admin.Top:output_type -> ledgerline.v1.TopReply
+	69, // 86: ledgerline.v1.Admin.LoadBackup:output_type -> ledgerline.v1.LoadBackupReply
+	72, // [72:87] is the sub-list for method output_type
+	57, // [57:72] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }

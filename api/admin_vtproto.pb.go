@@ -353,6 +353,13 @@ func (m *Promote) CloneVT() *Promote {
 		tmpVal := *rhs
 		r.LastStampMs = &tmpVal
 	}
+	if rhs := m.Earlier; rhs != nil {
+		tmpContainer := make([]*Promotion, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Earlier = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -389,6 +396,7 @@ func (m *FollowKeys) CloneVT() *FollowKeys {
 		return (*FollowKeys)(nil)
 	}
 	r := new(FollowKeys)
+	r.CutUs = m.CutUs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*APIKey, len(rhs))
 		for k, v := range rhs {
@@ -1101,6 +1109,7 @@ func (m *ClockStep) CloneVT() *ClockStep {
 	r := new(ClockStep)
 	r.FromMs = m.FromMs
 	r.ToMs = m.ToMs
+	r.UnsureMs = m.UnsureMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2092,6 +2101,23 @@ func (this *Promote) EqualVT(that *Promote) bool {
 	if p, q := this.LastStampMs, that.LastStampMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Earlier) != len(that.Earlier) {
+		return false
+	}
+	for i, vx := range this.Earlier {
+		vy := that.Earlier[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Promotion{}
+			}
+			if q == nil {
+				q = &Promotion{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2154,6 +2180,9 @@ func (this *FollowKeys) EqualVT(that *FollowKeys) bool {
 		}
 	}
 	if string(this.Kept) != string(that.Kept) {
+		return false
+	}
+	if this.CutUs != that.CutUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3200,6 +3229,9 @@ func (this *ClockStep) EqualVT(that *ClockStep) bool {
 		return false
 	}
 	if this.ToMs != that.ToMs {
+		return false
+	}
+	if this.UnsureMs != that.UnsureMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4379,6 +4411,18 @@ func (m *Promote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Earlier) > 0 {
+		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.LastStampMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastStampMs))
 		i--
@@ -4498,6 +4542,11 @@ func (m *FollowKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CutUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutUs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Kept) > 0 {
 		i -= len(m.Kept)
@@ -6366,6 +6415,11 @@ func (m *ClockStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnsureMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsureMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ToMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToMs))
 		i--
@@ -7508,6 +7562,12 @@ func (m *Promote) SizeVT() (n int) {
 	if m.LastStampMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LastStampMs))
 	}
+	if len(m.Earlier) > 0 {
+		for _, e := range m.Earlier {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7551,6 +7611,9 @@ func (m *FollowKeys) SizeVT() (n int) {
 	l = len(m.Kept)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CutUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8299,6 +8362,9 @@ func (m *ClockStep) SizeVT() (n int) {
 	}
 	if m.ToMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToMs))
+	}
+	if m.UnsureMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsureMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10241,6 +10307,40 @@ func (m *Promote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LastStampMs = &v
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Earlier = append(m.Earlier, &Promotion{})
+			if err := m.Earlier[len(m.Earlier)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10519,6 +10619,25 @@ func (m *FollowKeys) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Kept = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutUs", wireType)
+			}
+			m.CutUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15313,6 +15432,25 @@ func (m *ClockStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsureMs", wireType)
+			}
+			m.UnsureMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsureMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

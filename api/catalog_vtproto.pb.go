@@ -491,6 +491,7 @@ func (m *Following) CloneVT() *Following {
 	r.ChecksEras = m.ChecksEras
 	r.Shards = m.Shards
 	r.CallOffs = m.CallOffs
+	r.KeysOfUs = m.KeysOfUs
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([]*ReachedCut, len(rhs))
 		for k, v := range rhs {
@@ -571,6 +572,13 @@ func (m *Promotion) CloneVT() *Promotion {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OwnKeys = tmpContainer
+	}
+	if rhs := m.Earlier; rhs != nil {
+		tmpContainer := make([]*Promotion, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Earlier = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2061,6 +2069,9 @@ func (this *Following) EqualVT(that *Following) bool {
 			}
 		}
 	}
+	if this.KeysOfUs != that.KeysOfUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2152,6 +2163,23 @@ func (this *Promotion) EqualVT(that *Promotion) bool {
 		vy := that.OwnKeys[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Earlier) != len(that.Earlier) {
+		return false
+	}
+	for i, vx := range this.Earlier {
+		vy := that.Earlier[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Promotion{}
+			}
+			if q == nil {
+				q = &Promotion{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4524,6 +4552,11 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysOfUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysOfUs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.IdsAhead) > 0 {
 		for iNdEx := len(m.IdsAhead) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IdsAhead[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4748,6 +4781,18 @@ func (m *Promotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Earlier) > 0 {
+		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if len(m.OwnKeys) > 0 {
 		var pksize2 int
@@ -7078,6 +7123,9 @@ func (m *Following) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeysOfUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysOfUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7149,6 +7197,12 @@ func (m *Promotion) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Earlier) > 0 {
+		for _, e := range m.Earlier {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11698,6 +11752,25 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysOfUs", wireType)
+			}
+			m.KeysOfUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeysOfUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12159,6 +12232,40 @@ func (m *Promotion) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnKeys", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Earlier = append(m.Earlier, &Promotion{})
+			if err := m.Earlier[len(m.Earlier)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

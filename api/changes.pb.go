@@ -1033,7 +1033,9 @@ type Progress struct {
 	// In place of all the others, from a standby's follower.
 	Standby *StandbyStep `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	// A backup's id, since two places may have one name. From format 7 on.
-	Backup        uint64 `protobuf:"fixed64,8,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup uint64 `protobuf:"fixed64,8,opt,name=backup,proto3" json:"backup,omitempty"`
+	// With that: a digest of the place's server or volume. Two backups that have the same were stored in one place, in turn.
+	Site          uint64 `protobuf:"fixed64,9,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1122,13 @@ func (x *Progress) GetStandby() *StandbyStep {
 func (x *Progress) GetBackup() uint64 {
 	if x != nil {
 		return x.Backup
+	}
+	return 0
+}
+
+func (x *Progress) GetSite() uint64 {
+	if x != nil {
+		return x.Site
 	}
 	return 0
 }
@@ -1405,7 +1414,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\vdecided_ids\x18: \x03(\v2\x17.ledgerline.v1.TimeSpanR\n" +
 	"decidedIds\x123\n" +
 	"\x06starts\x18\n" +
-	" \x03(\v2\x1b.ledgerline.v1.FeedPositionR\x06starts\"\xe9\x01\n" +
+	" \x03(\v2\x1b.ledgerline.v1.FeedPositionR\x06starts\"\xfd\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1415,7 +1424,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\bheard_ms\x18\x05 \x01(\x03R\aheardMs\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x04R\x05owner\x124\n" +
 	"\astandby\x18\a \x01(\v2\x1a.ledgerline.v1.StandbyStepR\astandby\x12\x16\n" +
-	"\x06backup\x18\b \x01(\x06R\x06backup\"\x82\x02\n" +
+	"\x06backup\x18\b \x01(\x06R\x06backup\x12\x12\n" +
+	"\x04site\x18\t \x01(\x06R\x04site\"\x82\x02\n" +
 	"\vStandbyStep\x12\x1a\n" +
 	"\bfollower\x18\x01 \x01(\x06R\bfollower\x12\x15\n" +
 	"\x06cut_us\x18\x02 \x01(\x03R\x05cutUs\x12\x1f\n" +

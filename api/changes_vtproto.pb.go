@@ -318,6 +318,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.Owner = m.Owner
 	r.Standby = m.Standby.CloneVT()
 	r.Backup = m.Backup
+	r.Site = m.Site
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -874,6 +875,9 @@ func (this *Progress) EqualVT(that *Progress) bool {
 		return false
 	}
 	if this.Backup != that.Backup {
+		return false
+	}
+	if this.Site != that.Site {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1898,6 +1902,12 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Site != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Site))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Backup != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Backup))
@@ -2480,6 +2490,9 @@ func (m *Progress) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Backup != 0 {
+		n += 9
+	}
+	if m.Site != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5151,6 +5164,16 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Backup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			m.Site = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Site = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -194,8 +194,9 @@ func (b *Backup) cut(ctx context.Context) (err error) {
 		return err
 	}
 	progress := &api.Progress{Name: b.store.String(), ThroughMs: b.manifest.ThroughUs / 1000}
-	if b.last = (LastCut{b.id, progress.ThroughMs}); version.Has(b.format, version.CheckedStandbys) {
-		progress.Backup = b.id
+	b.last = LastCut{b.manifest.Cluster, []*api.Progress{{Backup: b.id, ThroughMs: progress.ThroughMs}}}
+	if version.Has(b.format, version.CheckedStandbys) {
+		progress.Backup, progress.Site = b.id, b.store.Site()
 	}
 	if err := b.client.NoteProgress(ctx, progress); err != nil {
 		b.Warn(fmt.Errorf("the cluster could not be told of the backup: %w", err))

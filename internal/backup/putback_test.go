@@ -1,26 +1,35 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
-func TestAnEarlierBackupThatIsPutBackAtAReusedPlaceIsNoticed(t *testing.T) {
+func TestAManifestIsJudgedByTheCutsOfItsOwnBackupAndOfItsSite(t *testing.T) {
 	place, err := store.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	last := LastCut{backup: 2, throughMs: 2000}
-	if last.Check(&archive.Manifest{ID: 2, ThroughUs: 1_000_000}, place) == nil {
-		t.Fatal("an older manifest of the same backup passes")
+	here := place.Site()
+	for name, c := range map[string]struct {
+		cluster uint64
+		note    *api.Progress
+		putBack bool
+	}{
+		"its own last cut":               {7, &api.Progress{Backup: 1, Site: here, ThroughMs: 1000}, false},
+		"its own later cut":              {7, &api.Progress{Backup: 1, Site: here + 1, ThroughMs: 2000}, true},
+		"a later backup here":            {7, &api.Progress{Backup: 3, Site: here, ThroughMs: 2000}, true},
+		"an earlier backup here":         {7, &api.Progress{Backup: 3, Site: here, ThroughMs: 500}, false},
+		"a later backup elsewhere":       {7, &api.Progress{Backup: 3, Site: here + 1, ThroughMs: 2000}, false},
+		"another cluster's later backup": {8, &api.Progress{Backup: 3, Site: here, ThroughMs: 2000}, false},
+		"a note of data format 6":        {7, &api.Progress{ThroughMs: 2000}, false},
+	} {
+		err := LastCut{c.cluster, []*api.Progress{c.note}}.Check(&archive.Manifest{ID: 1, Cluster: 7, ThroughUs: 1_000_000}, place)
+		if (err != nil) != c.putBack {
+			t.Errorf("beside %s: %v", name, err)
+		}
 	}
-	var passes error
-	if last.Check(&archive.Manifest{ID: 1, ThroughUs: 1_000_000}, place) == nil {
-		passes = errors.New("it passes")
-	}
-	xfail.Known(t, "an earlier backup at a reused place is not judged", passes)
 }

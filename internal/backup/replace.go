@@ -78,10 +78,19 @@ func tookOverSince(view *topology.View, m *archive.Manifest) bool {
 	return m.Promoted != nil && m.Promoted.Cluster == view.Cluster && m.Promoted.CutUs > max(role.GetPromotion().GetCutUs(), role.GetPromotedUs())
 }
 
-// undoesTrial reports whether a cluster was promoted from a backup's, and that has taken over from nobody since.
-// If it has, even from a third, it may have had this cluster's API keys.
-func undoesTrial(own *api.Promotion, m *archive.Manifest) bool {
-	return own.GetCluster() == m.Cluster && (m.Promoted == nil || m.Promoted.CutUs <= own.CutUs)
+// undoesTrial reports whether a backup's cluster is known not to have had the API keys of one that was promoted. Keys go along with
+// the writes. So it follows those back, promotion by promotion, and must come to where the two parted without passing that cluster.
+func undoesTrial(self uint64, own *api.Promotion, m *archive.Manifest) bool {
+	promoted := m.Cluster
+	for _, from := range m.Lineage() {
+		if promoted == own.GetCluster() && from.CutUs <= own.GetCutUs() {
+			return true
+		}
+		if promoted = from.Cluster; promoted == self || promoted == 0 {
+			break
+		}
+	}
+	return false
 }
 
 func (f *follower) mayReplaceFollowed(view *topology.View, m *archive.Manifest) error {

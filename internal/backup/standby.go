@@ -76,6 +76,8 @@ type follower struct {
 	checksEras bool
 	// keys are the API keys that it last gave the standby, unless it has yet to.
 	keys *[]archive.Key
+	// keysOfUs is the latest cut whose keys it or an earlier follower has taken.
+	keysOfUs int64
 	// idsAhead is from the manifest of its present step.
 	idsAhead []*api.TimeSpan
 	// hasTokens says that it has loaded the catalog's tokens.
@@ -212,7 +214,7 @@ func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Ma
 	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	if f.checksEras = version.Has(view.Format, version.CheckedStandbys); f.checksEras {
 		following.ChecksEras, following.Shards, following.CallOffs = true, uint32(f.Shards), uint32(m.CallOffs)
-		follow.UndoesTrial = undoesTrial(view.Role().GetPromotion(), m)
+		follow.UndoesTrial = undoesTrial(view.Cluster, view.Role().GetPromotion(), m)
 	}
 	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})
 	if f.fenced = err == nil; f.fenced {
@@ -287,7 +289,7 @@ func (f *follower) step(ctx context.Context, m *archive.Manifest) error {
 		f.warnedOfSuccessor = time.Now()
 		f.Warn(fmt.Errorf("%s, so this standby gets none of its writes; have it follow that cluster's backup", describeSuccessor(m)))
 	}
-	f.idsAhead = m.IDsAhead
+	f.idsAhead, f.keysOfUs = m.IDsAhead, max(f.keysOfUs, following.KeysOfUs)
 	// A revocation must not wait for a long restore.
 	if err := f.followKeys(ctx, m); err != nil {
 		return err

@@ -16,14 +16,22 @@ const (
 	hashStartBytes = 8
 )
 
-// followKeys gives the standby the API keys of a cut.
+// followKeys gives the standby the API keys of a cut. Those never go back to an earlier cut, which may have some that are revoked.
 func (f *follower) followKeys(ctx context.Context, m *archive.Manifest) error {
+	if m.ThroughUs < f.keysOfUs {
+		return fmt.Errorf("the backup at %v ends at %s, but the standby has already had its API keys of %s", f.store,
+			archive.Moment(m.ThroughUs), archive.Moment(f.keysOfUs))
+	}
+	f.keysOfUs = m.ThroughUs
 	if f.keys != nil && slices.EqualFunc(*f.keys, m.APIKeys, archive.Key.Equal) {
 		return nil
 	}
 	requests := f.keyRequests(m.APIKeys)
 	f.keys = nil
 	for _, keys := range requests {
+		if f.checksEras {
+			keys.CutUs = m.ThroughUs
+		}
 		if err := f.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_FollowKeys{FollowKeys: keys}}); err != nil {
 			f.fenced = false // It may yet arrive, after a later one.
 			return fmt.Errorf("the backup's %d API keys: %w", len(m.APIKeys), err)

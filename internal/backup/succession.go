@@ -118,7 +118,10 @@ func (b *Backup) noteRole(role *api.Role) error {
 	}
 	m.Stopped = role.GetDemotion() != nil
 	if hasReturned(role, m) {
-		m.Promoted, m.Successor = promotionOf(role), nil
+		m.Promoted, m.Successor, m.Earlier = promotionOf(role), nil, nil
+		for _, p := range role.Promotion.Earlier {
+			m.Earlier = append(m.Earlier, archive.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
+		}
 	}
 	return nil
 }

@@ -301,6 +301,9 @@ func (f *follower) lastStep(ctx context.Context) (*api.Promote, error) {
 	promote := &api.Promote{Epoch: view.Role().Epoch, DemotedUs: m.DemotedUs}
 	if f.checksEras {
 		promote.LastStampMs = &lastStampMs
+		for _, p := range m.Lineage() {
+			promote.Earlier = append(promote.Earlier, &api.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
+		}
 	}
 	return promote, f.succeed(ctx, view, m)
 }

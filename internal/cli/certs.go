@@ -176,7 +176,7 @@ The serial numbers are shown by "ledgerline certs list".`,
 		}
 		ofNodes := nodeCertificates(ca, serials)
 		if len(ofNodes) > 0 && !*force {
-			step = func(ctx context.Context, r *remote) error { return r.refuseToStopShards(ctx, dir, serials) }
+			step = func(ctx context.Context, r *remote) error { return r.refuseToStopShards(ctx, dir, ofNodes) }
 			// The list must not be written unchecked, since the next `status --check` would give it to the nodes.
 			if err := connected(cmd, nil); errors.Is(err, errStopsShards) {
 				return err

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +23,9 @@ import (
 
 const (
 	lookTimeout = 2 * time.Second
-	looksAtOnce = 256
+	// guardTimeout is longer, since a node that is only slow would have a revocation refused.
+	guardTimeout = 5 * time.Second
+	looksAtOnce  = 256
 )
 
 // errStopsShards refuses a revocation.
@@ -35,7 +38,7 @@ type shownCertificate struct {
 }
 
 // lookAtCertificates shakes hands with nodes. A directory of certificates says which are revoked.
-func lookAtCertificates(ctx context.Context, dir string, nodes []*api.NodeStatus) []shownCertificate {
+func lookAtCertificates(ctx context.Context, dir string, nodes []*api.NodeStatus, timeout time.Duration) []shownCertificate {
 	shown := make([]shownCertificate, len(nodes))
 	config, err := certs.LoadClient(dir)
 	if err != nil {
@@ -46,7 +49,7 @@ func lookAtCertificates(ctx context.Context, dir string, nodes []*api.NodeStatus
 	g.SetLimit(looksAtOnce)
 	for i, n := range nodes {
 		g.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", n.Node.Address)
 			if refused, ok := errors.AsType[*certs.RefusedError](err); ok {
@@ -63,28 +66,45 @@ func lookAtCertificates(ctx context.Context, dir string, nodes []*api.NodeStatus
 }
 
 // refuseToStopShards fails with errStopsShards if some shard cannot spare the nodes that use these certificates.
-func (r *remote) refuseToStopShards(ctx context.Context, dir string, serials []string) error {
+func (r *remote) refuseToStopShards(ctx context.Context, dir string, revoked []certs.Issued) error {
 	status, err := r.Status(ctx, &api.StatusRequest{})
 	if err != nil || len(status.Nodes) < 2 { // A lone node has no peers to refuse it.
 		return err
 	}
-	var users []*api.NodeStatus
-	var names []string
-	spare := catalog.NewMargins(status)
-	for i, shown := range lookAtCertificates(ctx, dir, status.Nodes) {
-		switch n := status.Nodes[i]; {
-		case !n.Up:
-		case shown.serial == "" || shown.revoked:
-			spare.Take(n.Node.Id) // The status trails a death by some seconds.
-		case slices.Contains(serials, shown.serial):
-			users, names = append(users, n), append(names, n.Node.Name)
+	up := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return !n.Up })
+	return checkSpare(status, up, lookAtCertificates(ctx, dir, up, guardTimeout), revoked)
+}
+
+// checkSpare assumes the worst of a node that is up and shows no certificate. It may have died, which the status trails by some seconds.
+// Or it is only out of this machine's reach, and may use any certificate that names its host.
+func checkSpare(status *api.StatusReply, up []*api.NodeStatus, shown []shownCertificate, revoked []certs.Issued) error {
+	var users, unseen []string
+	spare, enough := catalog.NewMargins(status), true
+	for i, n := range up {
+		host, _, _ := net.SplitHostPort(n.Node.Address)
+		switch serial := shown[i].serial; {
+		case shown[i].revoked:
+		case serial == "":
+			if slices.ContainsFunc(revoked, func(c certs.Issued) bool { return c.VerifyHostname(host) == nil }) {
+				unseen = append(unseen, n.Node.Name)
+			}
+		case slices.ContainsFunc(revoked, func(c certs.Issued) bool { return certs.Serial(c.Certificate) == serial }):
+			users = append(users, n.Node.Name)
+		default:
+			continue
 		}
+		enough = spare.Take(n.Node.Id) && enough
 	}
-	if !slices.ContainsFunc(users, func(n *api.NodeStatus) bool { return !spare.Take(n.Node.Id) }) {
-		return nil
+	const force = "To shut a thief out at that price, add --force"
+	switch {
+	case !enough && len(users) > 0:
+		return fmt.Errorf("%w: the certificate is still in use at %s, which would be cut off, and too few other replicas are healthy and in reach. "+
+			"Install a renewed certificate there, or wait until `ledgerline status --check` passes. %s", errStopsShards, list(users), force)
+	case !enough && len(unseen) > 0:
+		return fmt.Errorf("%w: the certificate may be in use at %s, which this machine cannot reach, and too few other replicas are healthy and in reach. "+
+			"Run this where all nodes are in reach. %s", errStopsShards, list(unseen), force)
 	}
-	return fmt.Errorf("%w: the certificate is still in use at %s, which would be cut off, and too few other replicas are healthy. "+
-		"Install a renewed certificate there, or wait until `ledgerline status --check` passes. To shut a thief out at that price, add --force", errStopsShards, list(names))
+	return nil
 }
 
 // revokedNodes explains the nodes that count as down only because of their certificates.
@@ -93,7 +113,7 @@ func (r *remote) revokedNodes(ctx context.Context, status *api.StatusReply) (pro
 		return nil
 	}
 	down := slices.DeleteFunc(slices.Clone(status.Nodes), func(n *api.NodeStatus) bool { return n.Up || n.Node.GivenUp || n.Node.State == api.Node_REPLACED })
-	for i, shown := range lookAtCertificates(ctx, r.adminDir, down) {
+	for i, shown := range lookAtCertificates(ctx, r.adminDir, down, lookTimeout) {
 		if shown.revoked {
 			problems = append(problems, fmt.Sprintf("Node %s runs, but counts as down, since its certificate %s is revoked. "+
 				"Unless the machine was stolen, do not give it up: install a renewed certificate, and it returns in seconds.", down[i].Node.Name, shown.serial))

@@ -26,7 +26,7 @@ func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 	}
 	refuse := func(err error) {
 		httpapi.Drain(r)
-		dynamo.Refuse(w, limits.TurnAway(err, func() bool { return call.write && dynamo.IsRetry(r) }))
+		dynamo.Refuse(w, limits.TurnAway(dynamo.OfTry(r, err), func() bool { return call.write && dynamo.IsRetry(r) }))
 	}
 	if unable != nil {
 		refuse(unable)

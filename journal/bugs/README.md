@@ -174,6 +174,10 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [An index that had missed a demotion answered a login without its lag](bug-cut-off-index-misses-a-demotion.md)
 - [An older manifest that was put back passed for the latest](bug-older-manifest-passes.md)
 - [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
+- [An earlier backup passed at a reused place, and namesakes overwrote each other's notes](bug-earlier-backup-at-a-reused-place.md)
+- [A switch of other regions during a trial revoked the standby's own keys](bug-switch-during-a-trial.md)
+- [A manifest that was put back during a standby's restore revived revoked keys](bug-older-manifest-revives-keys.md)
+- [`restore --at` lacked writes if a small jump was set right during a pause](bug-jump-set-right-during-a-pause.md)
 - [A retry counted twice after a promotion, beside one fast clock](bug-retry-from-a-fast-clock-after-a-promotion.md)
 - [Six holes in the fixes of the switch-over](holes-in-the-fixes-of-the-switch-over.md)
 - [A standby on old disks understated its lag](standby-on-old-disks-understates-its-lag.md)
@@ -318,6 +322,8 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 ## DynamoDB's protocol
 
 - [A restarted node's wrong clock swallowed a token, or denied a write that was made](bug-one-clock-swallows-a-token.md)
+- [The catalog dated promotions and drops by one wrong clock](bug-catalog-dates-by-one-clock.md)
+- [A DynamoDB write that had been made got a 400 if its key was revoked before the retry](bug-revoked-retry-denies-a-write.md)
 - [A Query's open range ran on into other kinds of value](bug-open-range-crosses-kinds.md)
 - [A token's holder failed every transaction of a table with short keys](bug-token-holder-breaks-short-keys.md)
 - [A ClientRequestToken that was used again after ten minutes wrote nothing](bug-token-used-again-is-swallowed.md)
@@ -516,7 +522,6 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A node confirmed writes to a segment that had been deleted](bug-deleted-segment.md)
 - [A rotation of `*.log` on all machines stopped the cluster for good](bug-emptied-logs.md)
 - [Obsolete tables could pile up until the disk was full](bug-obsolete-tables-pile-up.md)
-- [What the last fixes of guards and backups left (open)](left-by-the-last-guards.md)
 - [A short stall of a node failed `replicas verify`](bug-short-stall-fails-replicas-verify.md)
 - [A cursor was refused without a move (open)](bug-cursor-refused-without-a-move.md)
 - [A sudden surge left a fraction of the capacity](bug-surge-collapses-a-lane.md)

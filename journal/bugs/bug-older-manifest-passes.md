@@ -20,6 +20,6 @@ A backup warns, and goes on from the older manifest, which mends it. A standby a
 **Cost.** One status at the start of a backup or a restore. The cluster knows a place by its name, so a folder that is read under another path is not compared.
 
 **The fix's own bug.** A tester backed up to two servers with one bucket and prefix, and the earlier of the two was refused. From format 7 the cluster notes the backup's id too, and only then compares
-(`TestAnotherBackupToAPlaceOfTheSameNameIsNoManifestThatWasPutBack`). So a whole earlier backup that is put in a later one's place still passes.
+(`TestAnotherBackupToAPlaceOfTheSameNameIsNoManifestThatWasPutBack`). That let a whole earlier backup pass in a later one's place, [until we noted sites](bug-earlier-backup-at-a-reused-place.md).
 
 **Test.** `TestAnOlderManifestThatIsPutBackPassesForTheLatestNowhere`, which failed before.

@@ -50,3 +50,9 @@ A table chosen by the token's hash would spread this, but any drop would then fo
 needs a second transaction, while the first is in doubt. The catalog would fail all transactions whenever it is down, which no write does today.
 
 That is worse than the bug, which takes an application that gives one token to two different calls, and makes each exactly once. It stays open, with an expected failure in `TestTheGoSDK`.
+
+## A holder on a dead shard
+
+While one of a table's n shards has no majority, about one in n of its transactions fails with a 500 or a 503, though its items' shards serve. No answer is wrong.
+A call that went on without the holder could be the second under its token, and only that shard knows. A holder on an item's shard would not be met by a call for other items.
+So it stays, with the expected failure `TestATransactionWithATokenNeedsOnlyTheShardsOfItsItems`.

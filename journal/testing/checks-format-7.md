@@ -59,7 +59,7 @@ Three testers had d6c6c104, and the others a batch of the fixes that followed. E
 | Fixes of recovery | 4 | 1 | A mended replica waits for a dead node. | That one |
 | Fixes of guards and standbys | 4 | 2 | A revoked key came back, and `restore --at` lacked writes. | A revocation during a trial, and one beside a lapsed backup |
 | Fixes of overload | 2 | 1 | Counts were refused beside four long sums. | A crowd on a spread value's counts |
-| The fixes of those finds | 5 | 2 | `restore --at` lacked writes beside one faster clock. | [The other four](../bugs/left-by-the-last-guards.md) |
+| The fixes of those finds | 5 | 2 | `restore --at` lacked writes beside one faster clock. | None. The other four were mended later: [two of places](../bugs/bug-earlier-backup-at-a-reused-place.md), [a trial](../bugs/bug-switch-during-a-trial.md) and [a guard](../bugs/bug-revocation-stops-the-cluster.md). |
 
 The first checked 3.0 million writes, 1.9 million pages and 790,000 logins in overload, beside about 130 faults, with power cuts that lose unsynced writes and slow disks. None was lost or wrong.
 
@@ -69,13 +69,13 @@ They had no deletes or walks, and the machine was too busy to judge speed or ser
 We found four more ourselves: [a surge](../bugs/bug-surge-collapses-a-lane.md), [an abandoned disk](../bugs/bug-abandoned-disk-outranks-a-restored-node.md), [twins that both exit](../bugs/bug-twins-start-together.md), and
 [the top merchant's pages](../cluster/billion-again.md#the-top-merchants-pages-collapse-open).
 
-Leads that are not settled:
+Leads that were not settled then:
 
 - A recorded run had two needless `cursor_expired` on a local index, in 2.77 million checks beside reshardings and faults. Another tester saw two in 0.2.0 as well. They are not traced.
-- A restore that takes long may accept an older manifest for its API keys, and so revive revoked ones.
-- A key that is revoked between two tries of a DynamoDB write may give a 400 for a write that was made.
-- A token's holder on a dead shard may fail transactions whose own shards are well.
-- The catalog dates drops, request ids, holds and promotions by the same clock that misdated tokens.
+- A restore that takes long may accept an older manifest for its API keys, and so revive revoked ones. [It did](../bugs/bug-older-manifest-revives-keys.md), and is fixed.
+- A key that is revoked between two tries of a DynamoDB write may give a 400 for a write that was made. [It did](../bugs/bug-revoked-retry-denies-a-write.md), and is fixed.
+- A token's holder on a dead shard may fail transactions whose own shards are well. [It does](../features/token-holders.md#a-holder-on-a-dead-shard), and that stays.
+- The catalog dates drops, request ids, holds and promotions by the same clock that misdated tokens. [It did](../bugs/bug-catalog-dates-by-one-clock.md) for drops and promotions, and is fixed.
 - Transactions on a hot record, and filtered pages that few rows pass, fell to a third of their capacity or less in overload. Those were seen once, and not repeated.
 - `replicas verify` twice said that a shard was not known to be alike, after an undone drain with mixed versions. 23 more runs did not show it.
 

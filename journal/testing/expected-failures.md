@@ -59,6 +59,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A range of keys is out for good | `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |
 | A unique rebuild waits for a record | `TestARecordThatAUniqueRebuildCannotIndexKeepsItsValue` | Two values at one path, and lists for `each` |
 | A transaction's deciding shard is down | `TestARecordCanBeReadWhileItsTransactionsHomeIsSilent`, `TestAParentTakesOtherWritesWhileItsSealWaitsForATransaction`* | The wait of feeds |
+| A `ClientRequestToken`'s shard is down | `TestATransactionWithATokenNeedsOnlyTheShardsOfItsItems` | |
 | A merge waits for one shard | `TestAMergeThatWaitsForOneParentTakesWritesToTheOthers` | |
 | A dead unique index cannot be dropped | `TestDroppingAUniqueIndexThatIsDownLetsSignUpsGoOn` | |
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
@@ -97,8 +98,6 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A crowd on a kept total | `TestACrowdOnASpreadValuesKeptTotalAsksItsBucketsSeldom` | The lag that follows |
 | A page's lag is unknown | `TestANewLeaderBoundsItsLagBesideASilentSource` | |
 | A token keeps dropped tables | `TestASessionsTokenDoesNotGrowWithDroppedTables` | |
-| An earlier backup is put back at a reused place | `TestAnEarlierBackupThatIsPutBackAtAReusedPlaceIsNoticed` | |
-| The guard of `certs revoke`, keys after a trial, and a needless warning | None | They were found last, on real processes, and are not staged yet. |
 | The full size is untried | None | It takes hundreds of machines. |
 | The worst hours on 24 machines | None | They take those machines and hours. |
 | The busiest merchant's shard limits a cluster | None | It is a measured rate, which depends on the machine. |

@@ -65,3 +65,29 @@ func TestAnotherBackupToAPlaceOfTheSameNameIsNoManifestThatWasPutBack(t *testing
 type namesake struct{ store.Store }
 
 func (namesake) String() string { return "s3://backups/shop" }
+
+func TestAnEarlierBackupThatIsPutBackAtAReusedPlaceIsNoticed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, local.Config{Nodes: 1})
+	r.createAccounts("accounts", 3)
+	place, aside := filepath.Join(t.TempDir(), "monday"), filepath.Join(t.TempDir(), "aside")
+	r.succeeds("backup", "--to", place)
+	r.check(os.Rename(place, aside))
+	r.put("accounts", account{ID: 7, Email: "late"})
+	r.succeeds("backup", "--to", place)
+	r.succeeds("backup", "verify", "--from", place)
+	r.check(os.RemoveAll(place))
+	r.check(os.Rename(aside, place))
+
+	const putBack = "an older manifest has been put back"
+	_, err := r.run("backup", "verify", "--from", place)
+	r.refused(err, putBack)
+	restore := []string{"restore", "--from", place, "--table", "accounts", "--as", "latest"}
+	_, err = r.run(restore...)
+	r.refused(err, putBack)
+	if out := r.succeeds("backup", "--to", place); !strings.Contains(out, putBack) {
+		t.Errorf("the backup has only said %q", out)
+	}
+	r.succeeds(restore...)
+	r.has("latest", r.read("accounts"))
+}

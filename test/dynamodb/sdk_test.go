@@ -317,6 +317,17 @@ func (r *rig) revokedKey(t *testing.T) {
 	for node := range r.Nodes() {
 		wantCode(t, get(node), "UnrecognizedClientException")
 	}
+
+	t.Log("A write's retry is left in doubt, since its first try may have been made.")
+	for attempt, want := range map[int]string{1: "UnrecognizedClientException", 2: "InternalServerError"} {
+		_, err := r.PutItem(t.Context(), &dynamodb.PutItemInput{TableName: new("shop"), Item: item{"pk": s("never"), "sk": n(0)}}, key, func(o *dynamodb.Options) {
+			o.HTTPClient = roundTripper(func(req *http.Request) (*http.Response, error) {
+				req.Header.Set("Amz-Sdk-Request", fmt.Sprint("attempt=", attempt))
+				return own.Do(req)
+			})
+		})
+		wantCode(t, err, want)
+	}
 }
 
 func (r *rig) lateForNoTable(t *testing.T) {

@@ -42,9 +42,11 @@ func (m *Manifest) NoteSteps(cutUs int64, steps []*api.ClockStep) {
 			if toMs += step.ToMs - step.FromMs; toMs >= back.FromMs {
 				break
 			}
-			fromMs, highestMs, found := undoneBy(&api.ClockStep{FromMs: back.FromMs, ToMs: toMs}, steps[:i])
-			if span := (Span{AfterUs: fromMs * 1000, BeforeUs: min(highestMs*1000, cutUs)}); found && m.hasMomentsIn(span) {
-				m.addFast(span)
+			for _, unsureMs := range slices.Compact([]int64{0, back.UnsureMs}) { // Doubt about its size only adds moments.
+				fromMs, highestMs, found := undoneBy(&api.ClockStep{FromMs: back.FromMs, ToMs: toMs, UnsureMs: unsureMs}, steps[:i])
+				if span := (Span{AfterUs: fromMs * 1000, BeforeUs: min(highestMs*1000, cutUs)}); found && m.hasMomentsIn(span) {
+					m.addFast(span)
+				}
 			}
 		}
 	}
@@ -86,7 +88,7 @@ func undoneBy(back *api.ClockStep, earlier []*api.ClockStep) (fromMs, highestMs 
 	slack := max(undone/4, leastSlack.Milliseconds())
 	for _, step := range slices.Backward(earlier) {
 		gained, highest = gained+step.ToMs-step.FromMs, max(highest, step.FromMs)
-		if miss := max(gained-undone, undone-gained); gained > 0 && miss <= slack {
+		if miss := max(gained-undone, undone-back.UnsureMs-gained, 0); gained > 0 && miss <= slack {
 			fromMs, highestMs, found, slack = step.FromMs, highest, true, miss
 			if undone-gained <= leastSlack.Milliseconds() { // Nothing is left for an earlier step to explain.
 				break

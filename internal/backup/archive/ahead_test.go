@@ -63,6 +63,16 @@ func TestOnlyAStepBackThatUndoesAJumpMakesMomentsFast(t *testing.T) {
 	}
 }
 
+// The catalog logged the time at the jump of 20 s, and takes it to have gone on for the most that it can have, a minute.
+func TestAStepBackThatNoLeaderSawUndoesASmallJump(t *testing.T) {
+	const s = 1e6
+	m := &Manifest{Copies: []*Copy{{FromUs: 1000 * s}}}
+	m.NoteSteps(5000*s, []*api.ClockStep{{FromMs: 2000e3, ToMs: 2020e3}, {FromMs: 2080e3, ToMs: 2007e3, UnsureMs: 60e3}})
+	if !slices.Equal(m.Fast, []Span{{2000 * s, 2080 * s}}) {
+		t.Errorf("the fast spans are %v", m.Fast)
+	}
+}
+
 func TestAStepBackWithoutAJumpMakesMomentsFastOnlyIfItHasSetTheClocksRight(t *testing.T) {
 	const s = 1e6
 	for name, c := range map[string]struct {

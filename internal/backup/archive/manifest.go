@@ -71,6 +71,8 @@ type Manifest struct {
 	// DemotedUs, unless 0, says that the cluster was demoted at this time, and that the cut has all its writes.
 	DemotedUs int64      `json:"demoted_us,omitempty"`
 	Promoted  *Promotion `json:"promoted,omitempty"`
+	// Earlier is as in api.Promotion. Version 0.2.0 may drop it, since what is not known counts as the worst case.
+	Earlier []Promotion `json:"earlier,omitempty"`
 	// These two are noted by `ledgerline promote`. CallOffs counts how often it has begun to undo a demotion, and
 	// Successor is a standby that has taken over.
 	CallOffs  int        `json:"call_offs,omitempty"`

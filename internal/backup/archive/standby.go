@@ -30,6 +30,14 @@ type Promotion struct {
 	DemotedUs int64  `json:"demoted_us,omitempty"`
 }
 
+// Lineage is the `earlier` of a promotion from this backup.
+func (m *Manifest) Lineage() []Promotion {
+	if m.Promoted == nil {
+		return []Promotion{{}}
+	}
+	return append([]Promotion{*m.Promoted}, m.Earlier...)
+}
+
 // Successor is a standby that has been promoted from a backup, or is about to be.
 type Successor struct {
 	Cluster uint64 `json:"cluster,string"`

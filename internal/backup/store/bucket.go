@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minio-go/v7"
 )
 
@@ -57,6 +58,10 @@ func openBucket(u *url.URL) (Store, error) {
 }
 
 func (b bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
+
+func (b bucket) Site() uint64 {
+	return xxhash.Sum64String(b.client.EndpointURL().Host + " " + b.String())
+}
 
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.explain(name, b.put(ctx, name, data, minio.PutObjectOptions{}))

@@ -13,8 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
@@ -43,6 +45,17 @@ type folder struct {
 }
 
 func (f *folder) String() string { return f.path }
+
+// Site has the volume, since disks may take turns at one mount point.
+func (f *folder) Site() uint64 {
+	var volume unix.Statfs_t
+	host, unnamed := os.Hostname()
+	path, err := filepath.EvalSymlinks(f.path)
+	if errors.Join(unnamed, err, unix.Statfs(f.path, &volume)) != nil {
+		return 0
+	}
+	return xxhash.Sum64String(fmt.Sprintln(host, volume.Fsid.Val, path))
+}
 
 // open returns fs.ErrNotExist only if the folder has never been found.
 func (f *folder) open() (_ *os.Root, hasID bool, _ error) {

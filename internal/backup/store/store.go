@@ -39,6 +39,9 @@ type Store interface {
 	Delete(ctx context.Context, name string) error
 	// String names the place, without any secret.
 	String() string
+	// Site is a digest of where the place is, which tells apart two of one name. It stays the same if the place is emptied.
+	// One place may have several, as when it is used from several machines.
+	Site() uint64
 }
 
 // Open takes a path, a file:// URL or an s3:// URL. It touches nothing yet.

@@ -87,7 +87,7 @@ type Consumer struct {
 }
 
 func newProgress(noted []*api.Progress) (backups []Backup, consumers []Consumer) {
-	for _, p := range noted {
+	for _, p := range changefeed.OnePerName(noted) {
 		if p.Table == "" {
 			backups = append(backups, Backup{p.Name, time.UnixMilli(p.ThroughMs).UTC(), p.LagMs})
 		} else {

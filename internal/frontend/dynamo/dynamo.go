@@ -237,7 +237,7 @@ func (c *call) end(w http.ResponseWriter, err error) (bad bool) {
 		err = limits.NoMemory()
 	}
 	if err != nil {
-		refuse(w, c.turns, err)
+		refuse(w, c.turns, OfTry(c.request, err))
 		name := translate(err).name
 		return name == "ValidationException" || name == "SerializationException"
 	}

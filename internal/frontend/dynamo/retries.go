@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -28,6 +29,15 @@ func IsRetry(r *http.Request) bool {
 	attempt, _, _ = strings.Cut(attempt, ";")
 	retries := r.Header.Get("Amz-Sdk-Retry")
 	return numbered && strings.TrimSpace(attempt) != "1" || retries != "" && !strings.HasPrefix(retries, "0/")
+}
+
+// OfTry returns the error that a try gets. A 400 says that nothing was written, which is not known of a write's retry whose
+// key has been revoked or has expired since an earlier try.
+func OfTry(r *http.Request, err error) error {
+	if e, _ := errors.AsType[*api.Error](err); e.GetCode() == api.Error_UNAUTHENTICATED && IsWrite(r) && IsRetry(r) {
+		return api.Errorf(api.Error_OUTCOME_UNKNOWN, "%s; an earlier try of this call may have taken effect", e.Message)
+	}
+	return err
 }
 
 // stamp returns the request id for a try, or nil if the caller has nothing by which to tell its tries from new calls.

@@ -133,7 +133,7 @@ func (s scrape) catalog(view *topology.View) {
 }
 
 func (s scrape) progress(noted []*api.Progress) {
-	for _, p := range noted {
+	for _, p := range changefeed.OnePerName(noted) {
 		if p.Table == "" {
 			s.gauge("backup_timestamp_seconds", "The latest moment that a backup can restore.", float64(p.ThroughMs)/1000, prometheus.Labels{"to": p.Name})
 		} else {

@@ -37,3 +37,16 @@ func AsOf(view *topology.View, noted []*api.Progress, now time.Time) (current []
 	}
 	return current
 }
+
+// OnePerName keeps the latest of the backups whose places have one name, since people and alerts know a backup by that.
+// It takes the notes in the catalog's order.
+func OnePerName(noted []*api.Progress) (shown []*api.Progress) {
+	for _, p := range noted {
+		if last := len(shown) - 1; last < 0 || shown[last].Table != p.Table || shown[last].Name != p.Name {
+			shown = append(shown, p)
+		} else if p.HeardMs > shown[last].HeardMs {
+			shown[last] = p
+		}
+	}
+	return shown
+}

@@ -110,7 +110,7 @@ var guards = map[reflect.Type]*Guard{
 	of[api.Progress](): {
 		Right: read, table: namedOrAll, Rate: Unrated, Audit: Unaudited,
 		Options: []Option{{Fields: "table standby", used: when(isOfBackup), Right: admin, OnAll: true, Audit: Unaudited}},
-		Plain:   "name through_ms lag_ms heard_ms owner backup",
+		Plain:   "name through_ms lag_ms heard_ms owner backup site",
 	},
 	of[api.TopRequest](): { // Without a table, it covers those on which the caller has these rights.
 		table: namedOrAll, Rate: Unrated, Audit: Unaudited,

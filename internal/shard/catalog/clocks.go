@@ -178,14 +178,24 @@ func (k *timekeeper) reply() *wire.CatalogReply {
 	return reply
 }
 
-// cannotDate has a change that backups rely on wait until the leader's node is sure of the time. A hold that a slow clock
-// had dated would lapse at once, and a wrongly dated definition would be restored for other moments than its own.
+// cannotDate has a change whose time others rely on wait until the leader's node is sure of the time. A hold that a slow clock
+// had dated would lapse at once, a wrongly dated definition would be restored for other moments than its own, and a promoted
+// standby would take the retries of writes that the other cluster has made.
 func (l *leader) cannotDate(req *api.AlterRequest) *api.Error {
-	held := len(l.ahead.TableNamed(auth.Altered(req)).GetBackups()) > 0
-	if c := req.GetSetChanges(); held || c.GetBackup() != 0 && c.Retention != nil {
-		if _, sure := l.term.SureTime(); !sure {
-			return notYet("the catalog has yet to compare the nodes' clocks")
-		}
+	holds := l.ahead.TableNamed(auth.Altered(req)).GetBackups()
+	if req.GetCreateTable() != nil || req.GetFinishRestore() != nil {
+		holds = l.ahead.Shard(api.CatalogShard).GetNewTables().GetHolds()
+	}
+	if c := req.GetSetChanges(); len(holds) > 0 || c.GetBackup() != 0 && c.Retention != nil || req.GetPromote() != nil || req.GetDemote() != nil {
+		return l.unsureOfTime()
+	}
+	return nil
+}
+
+// unsureOfTime is for a leader whose node has just started or been paused, and has no clock to go by but its own.
+func (l *leader) unsureOfTime() *api.Error {
+	if _, sure := l.term.SureTime(); !sure {
+		return notYet("the catalog has yet to compare the nodes' clocks")
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (k *timekeeper) takeStep() *api.ClockStep {
 	case !before.IsZero() && clustertime.Error(k.origin, before) < 0:
 		return &api.ClockStep{FromMs: before.Add(k.last.Now).UnixMilli(), ToMs: shown.UnixMilli()}
 	case clustertime.Error(shown, reached) < 0: // No leader saw that, and the time may have gone on unlogged.
-		return &api.ClockStep{FromMs: reached.Add(logCeilingEvery).UnixMilli(), ToMs: shown.UnixMilli()}
+		return &api.ClockStep{FromMs: reached.Add(logCeilingEvery).UnixMilli(), ToMs: shown.UnixMilli(), UnsureMs: logCeilingEvery.Milliseconds()}
 	case clustertime.Error(shown, shown.Add(-gained)) > 0:
 		k.slipped = 0 // The gain includes that.
 		return forward(gained)
@@ -86,5 +86,6 @@ func withStep(steps []*api.ClockStep, step *api.ClockStep) []*api.ClockStep {
 		return steps[1:]
 	}
 	joined := &api.ClockStep{FromMs: steps[at].FromMs, ToMs: steps[at].ToMs + steps[at+1].ToMs - steps[at+1].FromMs}
+	joined.UnsureMs = steps[at].UnsureMs + steps[at+1].UnsureMs
 	return slices.Replace(steps, at, at+2, joined)
 }

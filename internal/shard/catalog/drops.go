@@ -195,6 +195,9 @@ func (l *leader) tendDroppedTable(e *edit, t *api.Table) {
 		if len(l.roll.heard.tableDropAwaits(l.ahead, t)) > 0 {
 			return
 		}
+		if l.unsureOfTime() != nil { // The next table of the name tells late tries by the time of the drop, and backups end the table there.
+			return
+		}
 		l.term.Log().Info("table dropped", "table", t.Name)
 		e.dropped = l.dropped(t)
 		for _, x := range t.Indexes {

@@ -32,6 +32,15 @@ func (l *leader) noteRevoked(e *edit, key *api.APIKey) {
 // maxStandbyKeys has room for the backup's keys and the standby's own, even if the other cluster has been a standby too.
 const maxStandbyKeys = 3 * maxAPIKeys
 
+// followKeysOfCut notes the cut, so that no later follower takes the keys of a manifest that has been put back.
+func (l *leader) followKeysOfCut(e *edit, c *api.FollowKeys) *api.Error {
+	err := l.followKeys(e, c.GetKeys(), c.GetKept())
+	if err == nil && c.GetCutUs() > l.ahead.Role().GetFollowing().GetKeysOfUs() {
+		e.role().Following.KeysOfUs = c.CutUs
+	}
+	return err
+}
+
 // followKeys takes the fields of an api.FollowKeys.
 func (l *leader) followKeys(e *edit, keys []*api.APIKey, kept []byte) *api.Error {
 	wanted, stays := map[string]*api.APIKey{}, map[uint64]bool{}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -77,4 +78,31 @@ func TestOneReaderCannotHideAnothersLag(t *testing.T) {
 	l.noteProgress(r, &api.Progress{Table: "orders", Name: "nightly", LagMs: 5})
 	w.run(time.Second)
 	want("nightly", 5)
+}
+
+// A revocation waits for the notes of each backup that follows.
+func TestBackupsToPlacesOfOneNameKeepTheirOwnNotes(t *testing.T) {
+	w := newWorld(t, 3)
+	note := func(backup, site uint64, want ...uint64) {
+		t.Helper()
+		w.run(time.Second)
+		w.do(&wire.CatalogRequest{Op: &wire.CatalogRequest_Progress{Progress: &api.Progress{Name: "/backups", Backup: backup, Site: site}}})
+		var kept []uint64
+		for _, p := range w.status().Progress {
+			kept = append(kept, p.Backup)
+		}
+		if shown := changefeed.OnePerName(w.status().Progress); !slices.Equal(kept, want) || len(shown) != 1 || shown[0].Backup != backup {
+			t.Errorf("after backup %d the catalog keeps %v, and not %v, and shows %v", backup, kept, want, shown)
+		}
+	}
+	note(0, 0, 0)
+	note(1, 10, 1)
+	note(3, 30, 1, 3)
+	w.failOver()
+	note(1, 10, 1, 3)
+	t.Log("A place is emptied and used again. Then it is, from a new machine each time.")
+	note(5, 10, 3, 5)
+	note(7, 70, 3, 5, 7)
+	note(9, 90, 3, 5, 7, 9)
+	note(11, 110, 5, 7, 9, 11)
 }

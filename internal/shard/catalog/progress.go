@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -23,10 +24,14 @@ import (
 //
 // Any reader of a table may give any consumer's name. So a note belongs to the credentials that made it, and for as
 // long as those count, no others change it or push it out. Theirs is kept beside it, as "name@key".
+//
+// Two places may have one name, so each backup has a note of its own. That lasts until another backup is stored at its site.
 
 const (
 	// Of each owner's consumers of a table, and of the backups, so many are remembered: those that were heard last.
 	maxNoted = 64
+	// Of the backups whose places have one name, so many are. A site seems new whenever its machine has a new name.
+	maxNamesakes = 4
 	// Any that has been silent for so long is forgotten.
 	forgetNotedAfter = 7 * 24 * time.Hour
 	// operator owns the notes that are made without an API key. The other owners are the ids of keys.
@@ -40,7 +45,11 @@ type noter struct {
 }
 
 func progressRow(p *api.Progress) []byte {
-	return slices.Concat([]byte{progressKey}, []byte(p.Table), []byte{0}, []byte(p.Name))
+	row := slices.Concat([]byte{progressKey}, []byte(p.Table), []byte{0}, []byte(p.Name))
+	if p.Backup != 0 {
+		row = binary.BigEndian.AppendUint64(append(row, 0), p.Backup)
+	}
+	return row
 }
 
 func compareProgress(a, b *api.Progress) int { return bytes.Compare(progressRow(a), progressRow(b)) }
@@ -72,7 +81,7 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 		p.LagMs = min(told.LagMs, uint64(max(p.HeardMs, 0)))
 		p.ThroughMs = p.HeardMs - int64(p.LagMs)
 	} else if version.Has(l.ahead.Format, version.CheckedStandbys) {
-		p.Backup = told.Backup
+		p.Backup, p.Site = told.Backup, told.Site
 	}
 	p.Owner = by.owner
 	beside := p.Name + "@" + cmp.Or(l.ahead.APIKey(uint32(by.owner)).GetName(), "(operator)")
@@ -83,9 +92,15 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 	}
 	change := &wire.CatalogChange{Progress: p}
 	forgetBeforeMs := l.term.AgreedTime().Add(-forgetNotedAfter).UnixMilli()
-	var fellows, orphans []*api.Progress
+	var fellows, orphans, namesakes []*api.Progress
 	for _, old := range l.noted {
 		switch silent := now.Sub(time.UnixMilli(old.HeardMs)); {
+		case old.Table == p.Table && old.Name == p.Name && old.Backup != p.Backup:
+			if old.Backup == 0 || old.Site == p.Site || old.HeardMs < forgetBeforeMs {
+				change.Forgotten = append(change.Forgotten, old)
+			} else {
+				namesakes = append(namesakes, old)
+			}
 		case old.Table == p.Table && old.Name == p.Name:
 			if p.Table != "" && silent.Abs() < changefeed.NoteInterval/2 && !changefeed.CaughtUp(old.LagMs, p.LagMs) {
 				// It reads through several nodes, and each has said so.
@@ -103,6 +118,8 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 			orphans = append(orphans, old)
 		}
 	}
+	change.Forgotten = append(change.Forgotten, allButLastHeard(namesakes, maxNamesakes-1)...)
+	fellows = append(fellows, namesakes[:min(len(namesakes), maxNamesakes-1)]...)
 	change.Forgotten = slices.Concat(change.Forgotten, allButLastHeard(fellows, maxNoted-1), allButLastHeard(orphans, maxNoted))
 	l.noted = withProgress(l.noted, change)
 	l.noting[by]++

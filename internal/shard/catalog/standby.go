@@ -63,10 +63,11 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 		return api.Errorf(api.Error_INVALID, "this cluster has been promoted, and takes writes; run `ledgerline demote` there first")
 	}
 	role := e.role()
-	if next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead = nil, 0, 0, nil; next.Backup == role.Following.GetBackup() {
-		had := role.Following
-		next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead = had.Cuts, had.ApplyingUs, had.WholeInEra, had.IdsAhead
+	had := &api.Following{}
+	if next.Backup == role.Following.GetBackup() {
+		had = role.Following
 	}
+	next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead, next.KeysOfUs = had.Cuts, had.ApplyingUs, had.WholeInEra, had.IdsAhead, had.KeysOfUs
 	if role.Demotion != nil { // The other cluster may have revoked some keys since. After a trial it has never had this one's own.
 		for _, key := range l.ahead.APIKeys() {
 			e.apiKey(key.Id).Followed = !c.UndoesTrial || !slices.Contains(role.Promotion.GetOwnKeys(), key.Id)
@@ -170,6 +171,9 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	}
 	if following != nil {
 		promoted.Promotion = &api.Promotion{Cluster: following.Cluster, Place: following.Place, CutUs: topology.LastCutUs(following), DemotedUs: c.DemotedUs}
+		for _, p := range c.Earlier[:min(len(c.Earlier), api.MaxEarlierPromotions)] {
+			promoted.Promotion.Earlier = append(promoted.Promotion.Earlier, &api.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
+		}
 	}
 	for _, key := range l.ahead.APIKeys() {
 		if key.Followed {
@@ -256,6 +260,10 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 		l.confirm(r, func() {
 			answer(r, &wire.CatalogReply{Standby: decode[api.StandbyStep](l.machine.space.Get([]byte{standbyKey}))})
 		})
+		return
+	}
+	if err := l.unsureOfTime(); err != nil && step.CutUs != 0 { // The lag of the indexes is told by when a cut was reached.
+		r.Fail(err)
 		return
 	}
 	e, change := l.edit(), &wire.CatalogChange{}

@@ -934,7 +934,9 @@ type Demote struct {
 	// Without that: one for the Demotion's places.
 	Place string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
 	// A standby has been promoted, so the writes stop even beside a table that no backup has.
-	Succeeded     bool `protobuf:"varint,4,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	Succeeded bool `protobuf:"varint,4,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	// As in Demotion.
+	SucceededUs   int64 `protobuf:"varint,5,opt,name=succeeded_us,json=succeededUs,proto3" json:"succeeded_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *Demote) GetSucceeded() bool {
 		return x.Succeeded
 	}
 	return false
+}
+
+func (x *Demote) GetSucceededUs() int64 {
+	if x != nil {
+		return x.SucceededUs
+	}
+	return 0
 }
 
 // FollowKeys gives a standby the API keys of its backup, in place of those that came from there earlier. It needs `follower`.
@@ -3858,12 +3867,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x12accept_partial_cut\x18\x03 \x01(\bR\x10acceptPartialCut\x12'\n" +
 	"\rlast_stamp_ms\x18\x04 \x01(\x03H\x00R\vlastStampMs\x88\x01\x01\x122\n" +
 	"\aearlier\x18\x05 \x03(\v2\x18.ledgerline.v1.PromotionR\aearlierB\x10\n" +
-	"\x0e_last_stamp_ms\"m\n" +
+	"\x0e_last_stamp_ms\"\x90\x01\n" +
 	"\x06Demote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bsaved_at\x18\x02 \x01(\tR\asavedAt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1c\n" +
-	"\tsucceeded\x18\x04 \x01(\bR\tsucceeded\"b\n" +
+	"\tsucceeded\x18\x04 \x01(\bR\tsucceeded\x12!\n" +
+	"\fsucceeded_us\x18\x05 \x01(\x03R\vsucceededUs\"b\n" +
 	"\n" +
 	"FollowKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.ledgerline.v1.APIKeyR\x04keys\x12\x12\n" +

@@ -380,6 +380,7 @@ func (m *Demote) CloneVT() *Demote {
 	r.SavedAt = m.SavedAt
 	r.Place = m.Place
 	r.Succeeded = m.Succeeded
+	r.SucceededUs = m.SucceededUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2144,6 +2145,9 @@ func (this *Demote) EqualVT(that *Demote) bool {
 		return false
 	}
 	if this.Succeeded != that.Succeeded {
+		return false
+	}
+	if this.SucceededUs != that.SucceededUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4480,6 +4484,11 @@ func (m *Demote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SucceededUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SucceededUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Succeeded {
 		i--
@@ -7592,6 +7601,9 @@ func (m *Demote) SizeVT() (n int) {
 	if m.Succeeded {
 		n += 2
 	}
+	if m.SucceededUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SucceededUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10503,6 +10515,25 @@ func (m *Demote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Succeeded = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SucceededUs", wireType)
+			}
+			m.SucceededUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SucceededUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

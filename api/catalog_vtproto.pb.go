@@ -543,6 +543,7 @@ func (m *Demotion) CloneVT() *Demotion {
 	r := new(Demotion)
 	r.SinceUs = m.SinceUs
 	r.SavedAt = m.SavedAt
+	r.SucceededUs = m.SucceededUs
 	if rhs := m.Places; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2127,6 +2128,9 @@ func (this *Demotion) EqualVT(that *Demotion) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SucceededUs != that.SucceededUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4728,6 +4732,11 @@ func (m *Demotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SucceededUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SucceededUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Places) > 0 {
 		for iNdEx := len(m.Places) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Places[iNdEx])
@@ -7167,6 +7176,9 @@ func (m *Demotion) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SucceededUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SucceededUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12021,6 +12033,25 @@ func (m *Demotion) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Places = append(m.Places, stringValue)
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SucceededUs", wireType)
+			}
+			m.SucceededUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SucceededUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,6 +50,9 @@ func demote(ctx context.Context, b *Backup, view *topology.View, savedAt string,
 	d := &api.Demote{Epoch: view.Role().GetEpoch(), SavedAt: savedAt}
 	if savedAt == "" && version.Has(view.Format, version.CheckedStandbys) {
 		d.Place, d.Succeeded = b.Place, succeeded
+		if m := b.manifest; m.Successor != nil && !hasReturned(view.Role(), m) {
+			d.SucceededUs = m.Successor.CutUs - m.MayBeAheadUs(m.Successor.CutUs)
+		}
 	}
 	return alter(ctx, b.client, &api.AlterRequest{Change: &api.AlterRequest_Demote{Demote: d}})
 }

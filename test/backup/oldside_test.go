@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
@@ -104,4 +105,22 @@ func TestAKeyThatIsRevokedAfterARingOfSwitchesIsRevokedWhereItWasMade(t *testing
 	east.revoke("app")
 	follow(west, east)
 	west.takesKeys(false, key)
+}
+
+func TestAnOldSideIsBehindSinceThePromotionAndNotOnlySinceItHeardOfThat(t *testing.T) {
+	for name, stopWrites := range map[string]func(*pair){"by its backup": (*pair).cut, "by the command": func(p *pair) { p.demote(p.place) }} {
+		t.Run(name, func(t *testing.T) {
+			p := smallPair(t)
+			p.check(p.standby.followOnce(p.place, ""))
+			_, err := p.standby.promoteHere("")
+			p.check(err)
+			p.standby.put("accounts", account{1, "1", "new"})
+			written := time.Now()
+			stopWrites(p)
+			age := time.Since(written)
+			if read := p.Table("accounts").GetAll(t.Context(), client.Fields{"id": 1})[0]; read.Lag < age {
+				t.Errorf("it lacks a write of %v ago, and answers %+v", age, read)
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,12 +31,15 @@ func MayHavePartOfACut(v *View) bool {
 	return f != nil && (f.ApplyingUs != 0 || f.WholeInEra != v.History().CatalogEra())
 }
 
+// BehindSinceUs returns the time from which another cluster may have taken writes that a demoted one lacks.
+func BehindSinceUs(d *api.Demotion) int64 { return cmp.Or(d.SucceededUs, d.SinceUs) }
+
 // StandbyLag returns for how long before now the tables of a standby, or of a demoted cluster, may lack the other cluster's
 // writes. An index that is itself behind its table has only the cuts which the table had reached by then.
 // It always has the first, since it was built from that.
 func StandbyLag(role *api.Role, now time.Time, indexLag time.Duration) (_ time.Duration, known bool) {
 	if d := role.GetDemotion(); d != nil {
-		return max(now.Sub(time.UnixMicro(d.SinceUs)), indexLag, 0), true
+		return max(now.Sub(time.UnixMicro(BehindSinceUs(d))), indexLag, 0), true
 	}
 	for i, cut := range slices.Backward(role.GetFollowing().GetCuts()) {
 		if i == 0 || indexLag == 0 || cut.ReachedUs <= now.Add(-indexLag).UnixMicro() {

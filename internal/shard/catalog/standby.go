@@ -112,6 +112,9 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	if role.Epoch++; newPlace {
 		role.Demotion.Places = append(role.Demotion.Places, c.Place)
 	}
+	if us := c.GetSucceededUs(); us > 0 && us < topology.BehindSinceUs(role.Demotion) {
+		role.Demotion.SucceededUs = us
+	}
 	return nil
 }
 

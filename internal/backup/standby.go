@@ -346,6 +346,9 @@ func aheadUs(m *archive.Manifest, cutUs int64) int64 {
 	if m.DemotedUs != 0 {
 		ahead = max(ahead, cutUs-m.DemotedUs)
 	}
+	if m.BehindUs != 0 { // The switch may have gone by another backup.
+		ahead = max(ahead, cutUs-m.BehindUs)
+	}
 	if m.Successor != nil {
 		ahead = max(ahead, cutUs-m.Successor.CutUs)
 	}

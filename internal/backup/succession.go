@@ -119,7 +119,7 @@ func (b *Backup) noteRole(role *api.Role) error {
 	} else if sinceUs != m.DemotedUs {
 		m.DemotedUs = 0
 	}
-	m.Stopped = role.GetDemotion() != nil
+	m.Stopped, m.BehindUs = role.GetDemotion() != nil, topology.BehindSinceUs(role.GetDemotion())
 	if hasReturned(role, m) {
 		m.Promoted, m.Successor, m.Earlier = promotionOf(role), nil, nil
 		for _, p := range role.Promotion.Earlier {

@@ -176,6 +176,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Undoing a trial revoked the standby's own keys, and two dead ends of a demotion](bug-three-dead-ends-of-a-switch.md)
 - [An earlier backup passed at a reused place, and namesakes overwrote each other's notes](bug-earlier-backup-at-a-reused-place.md)
 - [A switch of other regions during a trial revoked the standby's own keys](bug-switch-during-a-trial.md)
+- [Undoing a trial dropped the standby's own tables, and two more gaps of a switch](bug-trial-drops-own-tables.md)
 - [After an unplanned promotion the old side understated its lag](bug-old-side-understates-its-lag.md)
 - [A manifest that was put back during a standby's restore revived revoked keys](bug-older-manifest-revives-keys.md)
 - [`restore --at` lacked writes if a small jump was set right during a pause](bug-jump-set-right-during-a-pause.md)

@@ -124,3 +124,37 @@ func TestAnOldSideIsBehindSinceThePromotionAndNotOnlySinceItHeardOfThat(t *testi
 		})
 	}
 }
+
+func TestAStandbyFallsBehindAfterASwitchThatGoesByAnotherBackup(t *testing.T) {
+	p := smallPair(t)
+	p.demote(p.folder())
+	stopped := time.Now()
+	time.Sleep(time.Second) // So that the age of the cut does not pass for that of the demotion.
+	p.cut()
+	p.check(p.standby.followOnce(p.place, ""))
+	age := time.Since(stopped)
+	if read := p.standby.Table("accounts").GetAll(t.Context(), client.Fields{"id": 1})[0]; read.Lag < age {
+		t.Errorf("%v after the writes may have moved, it answers %+v", age, read)
+	}
+}
+
+func TestUndoingATrialKeepsTheStandbysOwnTables(t *testing.T) {
+	p := smallPair(t)
+	s := p.standby
+	s.createAccounts("own", 3)
+	p.check(s.followOnce(p.place, ""))
+	_, err := p.promote(backup.PromoteOptions{WithoutBackup: true, AcceptPartialCut: true})
+	p.check(err)
+	s.createAccounts("tried", 1)
+	s.put("accounts", account{1, "1", "tried"})
+	s.put("own", account{7, "7", "during the trial"})
+	want := s.read("own")
+	s.demote(p.folder())
+	s.followNewBackup(p.rig)
+	if s.view().TableNamed("own") == nil || s.view().TableNamed("tried") != nil {
+		t.Fatalf("the standby has %v", s.view().Tables())
+	}
+	s.has("accounts", p.read("accounts"))
+	s.has("own", want)
+	s.put("own", account{8, "8", "after the trial"})
+}

@@ -68,6 +68,8 @@ type Manifest struct {
 	IDsAhead []*api.TimeSpan `json:"ids_ahead,omitempty"`
 	// Stopped says that the cluster had been demoted, whether or not the cut has all its writes.
 	Stopped bool `json:"stopped,omitempty"`
+	// BehindUs comes with that, and is the time from which another cluster may have taken the writes.
+	BehindUs int64 `json:"behind_us,omitempty"`
 	// DemotedUs, unless 0, says that the cluster was demoted at this time, and that the cut has all its writes.
 	DemotedUs int64      `json:"demoted_us,omitempty"`
 	Promoted  *Promotion `json:"promoted,omitempty"`

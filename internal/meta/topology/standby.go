@@ -32,7 +32,7 @@ func MayHavePartOfACut(v *View) bool {
 }
 
 // BehindSinceUs returns the time from which another cluster may have taken writes that a demoted one lacks.
-func BehindSinceUs(d *api.Demotion) int64 { return cmp.Or(d.SucceededUs, d.SinceUs) }
+func BehindSinceUs(d *api.Demotion) int64 { return cmp.Or(d.GetSucceededUs(), d.GetSinceUs()) }
 
 // StandbyLag returns for how long before now the tables of a standby, or of a demoted cluster, may lack the other cluster's
 // writes. An index that is itself behind its table has only the cuts which the table had reached by then.

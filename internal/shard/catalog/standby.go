@@ -75,7 +75,11 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 	}
 	role.Epoch, role.Following, role.Demotion, role.Promotion, role.CalledOff = role.Epoch+1, next, nil, nil, false
 	for _, t := range standbyTables(l.ahead) {
-		e.table(t.Id).Standby.Follower = next.Follower
+		if c.UndoesTrial && slices.Contains(old.GetPromotion().GetOwnTables(), t.Id) { // It takes writes again, as before the trial.
+			e.table(t.Id).Standby = nil
+		} else {
+			e.table(t.Id).Standby.Follower = next.Follower
+		}
 	}
 	l.term.Log().Info("the standby has a new follower", "place", next.Place, "promoting", next.Promoting)
 	return nil
@@ -143,6 +147,9 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 		return roleChanged()
 	case following != nil && partial && !c.AcceptPartialCut:
 		return api.Errorf(api.Error_CONDITION_FAILED, "the standby has only a part of a cut")
+	case following != nil && !following.Promoting && !c.AcceptPartialCut && slices.ContainsFunc(tables, lacksUniqueIndex):
+		// Without the backup the follower is not stopped first, and may have begun that since the caller looked.
+		return api.Errorf(api.Error_CONDITION_FAILED, "a unique index of the standby is not ready")
 	}
 	promoted := &api.Role{Epoch: old.Epoch + 1, Promotion: old.Promotion}
 	checked := version.Has(l.ahead.Format, version.CheckedStandbys)
@@ -178,6 +185,11 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 			promoted.Promotion.Earlier = append(promoted.Promotion.Earlier, &api.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
 		}
 	}
+	for _, t := range l.ahead.Tables() {
+		if t.Standby == nil && following != nil && checked {
+			promoted.Promotion.OwnTables = append(promoted.Promotion.OwnTables, t.Id)
+		}
+	}
 	for _, key := range l.ahead.APIKeys() {
 		if key.Followed {
 			e.apiKey(key.Id).Followed = false
@@ -188,6 +200,12 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	e.shard(api.CatalogShard).Role = promoted
 	l.term.Log().Info("cluster promoted")
 	return nil
+}
+
+func lacksUniqueIndex(t *api.Table) bool {
+	return slices.ContainsFunc(t.Indexes, func(x *api.Index) bool {
+		return x.Definition.Unique && topology.IndexNamed(t, x.Name) == x && x.State != api.Index_READY
+	})
 }
 
 // untilAllLogged is untilLogged for every table that a change of the role may have changed.

@@ -18,6 +18,9 @@ const (
 	largePageBytes = MaxPageBytes / 2
 	// While other accounts use the lane, a large scan fetches no more in a round than an ordinary one may.
 	sharedRoundBytes = maxChecks * usualRecordBytes
+	// A scan that still waits with one part in so many of its time left is refused. In a crowd every turn would otherwise
+	// go to one that is about to time out.
+	readingShare = 3
 )
 
 // largeScans are an account's scans that wait for their turn.
@@ -60,7 +63,9 @@ func (s *Server) queueLarge(next largeScan) {
 	queued := cmp.Or(s.large[account], &largeScans{})
 	s.large[account] = queued
 	queued.count, queued.value, queued.recordBytes = queued.count+1, next.plan.Value, next.recordBytes
+	leave := s.refuseIfLate(next.req)
 	s.env.Schedule(cause.Lookup, next.req, func(finish func()) {
+		leave()
 		queued.count--
 		if queued.count == 0 {
 			delete(s.large, account)
@@ -78,4 +83,15 @@ func (s *Server) queueLarge(next largeScan) {
 			finish()
 		})
 	})
+}
+
+// refuseIfLate returns what ends a request's wait. Its timer does not keep the request after that.
+func (s *Server) refuseIfLate(waiting *shard.Request) (leave func()) {
+	left := waiting.Deadline - s.env.Now()
+	s.env.After(left-left/readingShare, func() {
+		if waiting != nil && !waiting.Answered() {
+			waiting.Fail(shard.Overloaded(s.env, cause.Lookup, cause.ShardRequests, "shard %d has too many pages of large records to read", s.state.ID))
+		}
+	})
+	return func() { waiting = nil }
 }

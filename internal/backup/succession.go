@@ -50,6 +50,9 @@ func demote(ctx context.Context, b *Backup, view *topology.View, savedAt string,
 	d := &api.Demote{Epoch: view.Role().GetEpoch(), SavedAt: savedAt}
 	if savedAt == "" && version.Has(view.Format, version.CheckedStandbys) {
 		d.Place, d.Succeeded = b.Place, succeeded
+		if m := b.manifest; m.Successor != nil && !hasReturned(view.Role(), m) {
+			d.SucceededUs = m.Successor.CutUs - m.MayBeAheadUs(m.Successor.CutUs)
+		}
 	}
 	return alter(ctx, b.client, &api.AlterRequest{Change: &api.AlterRequest_Demote{Demote: d}})
 }
@@ -116,9 +119,12 @@ func (b *Backup) noteRole(role *api.Role) error {
 	} else if sinceUs != m.DemotedUs {
 		m.DemotedUs = 0
 	}
-	m.Stopped = role.GetDemotion() != nil
+	m.Stopped, m.BehindUs = role.GetDemotion() != nil, topology.BehindSinceUs(role.GetDemotion())
 	if hasReturned(role, m) {
-		m.Promoted, m.Successor = promotionOf(role), nil
+		m.Promoted, m.Successor, m.Earlier = promotionOf(role), nil, nil
+		for _, p := range role.Promotion.Earlier {
+			m.Earlier = append(m.Earlier, archive.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
+		}
 	}
 	return nil
 }

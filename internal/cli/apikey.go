@@ -144,7 +144,7 @@ func (r *keyRate) Set(text string) error {
 func addRateFlag(cmd *cobra.Command) *keyRate {
 	rate := new(keyRate)
 	// --rate keeps one caller from slowing the others. It is off since no one number suits all applications. Set it for a caller
-	// that `ledgerline top` shows to take too much, and for reports and batch jobs. See journal/features/top.md.
+	// that `ledgerline top` shows to take too much, and for reports and batch jobs. See docs/finding-load.md.
 	cmd.Flags().Var(rate, "rate", "how many calls a second the key may make in the whole cluster, or none")
 	return rate
 }

@@ -115,3 +115,5 @@ A verdict is by reading only, unless it says what was run. [Another entry](tests
 | The client's tests on fake nodes, and that of the log's queue | They run on a fake clock. | As strict: no assertion has changed. Their sockets ignore deadlines, and are no longer TCP's. **Looser with a `Loop`,** where no call counts as slow. The same cases still have slow calls without one. |
 | The expected failures for twins and for an abandoned disk | They are tests. The second is still expected to fail after nine reboots. | Stricter. Run: the test of twins fails if both wait. It covers only `refuseCopy`, and not the later looks. |
 | `TestAnOperatorsCheckWaitsOutAShortStall`, and two planted bugs | They follow the new code. | Stricter, and the same bugs. Run: both are caught. |
+| `TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts` | It waits for the catalog's time and its steps, and not for a second. It restores the last moment a minute later if the catalog says that no leader saw the step back. | **Looser, and right.** After a stall the product refuses that minute on purpose. But the test takes its word for it, so it would pass if the catalog always said so. |
+| The expected failure for an earlier backup at a reused place | It is a test of real processes, and a table of seven cases. | Stricter. The old control is among the cases. |

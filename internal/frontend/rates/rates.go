@@ -9,7 +9,7 @@
 //   - A new rate is divided evenly until the demands are known, so it bites at once.
 //   - While the catalog is down, each node goes by the others' last demands.
 //
-// journal/features/top.md compares this with other ways.
+// docs/finding-load.md says what callers see of this.
 package rates
 
 import (

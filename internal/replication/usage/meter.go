@@ -2,7 +2,7 @@
 //
 // It counts the time that shards work on a request, and not the time that the request waits. So those who queue behind
 // a costly caller do not seem costly themselves. Its memory is bounded, and once it is warm it allocates nothing.
-// journal/features/top.md has the options and the cost.
+// docs/finding-load.md says what a ranking covers.
 //
 //	meter.go    timing the work, and choosing the pieces that are recorded
 //	subject.go  what a request is about

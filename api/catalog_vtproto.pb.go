@@ -491,6 +491,7 @@ func (m *Following) CloneVT() *Following {
 	r.ChecksEras = m.ChecksEras
 	r.Shards = m.Shards
 	r.CallOffs = m.CallOffs
+	r.KeysOfUs = m.KeysOfUs
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([]*ReachedCut, len(rhs))
 		for k, v := range rhs {
@@ -542,6 +543,7 @@ func (m *Demotion) CloneVT() *Demotion {
 	r := new(Demotion)
 	r.SinceUs = m.SinceUs
 	r.SavedAt = m.SavedAt
+	r.SucceededUs = m.SucceededUs
 	if rhs := m.Places; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -571,6 +573,18 @@ func (m *Promotion) CloneVT() *Promotion {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OwnKeys = tmpContainer
+	}
+	if rhs := m.Earlier; rhs != nil {
+		tmpContainer := make([]*Promotion, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Earlier = tmpContainer
+	}
+	if rhs := m.OwnTables; rhs != nil {
+		tmpContainer := make([]TableID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OwnTables = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2061,6 +2075,9 @@ func (this *Following) EqualVT(that *Following) bool {
 			}
 		}
 	}
+	if this.KeysOfUs != that.KeysOfUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2117,6 +2134,9 @@ func (this *Demotion) EqualVT(that *Demotion) bool {
 			return false
 		}
 	}
+	if this.SucceededUs != that.SucceededUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2150,6 +2170,32 @@ func (this *Promotion) EqualVT(that *Promotion) bool {
 	}
 	for i, vx := range this.OwnKeys {
 		vy := that.OwnKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Earlier) != len(that.Earlier) {
+		return false
+	}
+	for i, vx := range this.Earlier {
+		vy := that.Earlier[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Promotion{}
+			}
+			if q == nil {
+				q = &Promotion{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.OwnTables) != len(that.OwnTables) {
+		return false
+	}
+	for i, vx := range this.OwnTables {
+		vy := that.OwnTables[i]
 		if vx != vy {
 			return false
 		}
@@ -4524,6 +4570,11 @@ func (m *Following) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysOfUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysOfUs))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.IdsAhead) > 0 {
 		for iNdEx := len(m.IdsAhead) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IdsAhead[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4695,6 +4746,11 @@ func (m *Demotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SucceededUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SucceededUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Places) > 0 {
 		for iNdEx := len(m.Places) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Places[iNdEx])
@@ -4749,14 +4805,14 @@ func (m *Promotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OwnKeys) > 0 {
+	if len(m.OwnTables) > 0 {
 		var pksize2 int
-		for _, num := range m.OwnKeys {
+		for _, num := range m.OwnTables {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.OwnKeys {
+		for _, num := range m.OwnTables {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -4766,6 +4822,38 @@ func (m *Promotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.Earlier) > 0 {
+		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.OwnKeys) > 0 {
+		var pksize4 int
+		for _, num := range m.OwnKeys {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.OwnKeys {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -7078,6 +7166,9 @@ func (m *Following) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeysOfUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysOfUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7120,6 +7211,9 @@ func (m *Demotion) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SucceededUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SucceededUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7146,6 +7240,19 @@ func (m *Promotion) SizeVT() (n int) {
 	if len(m.OwnKeys) > 0 {
 		l = 0
 		for _, e := range m.OwnKeys {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Earlier) > 0 {
+		for _, e := range m.Earlier {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OwnTables) > 0 {
+		l = 0
+		for _, e := range m.OwnTables {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -11698,6 +11805,25 @@ func (m *Following) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysOfUs", wireType)
+			}
+			m.KeysOfUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeysOfUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11948,6 +12074,25 @@ func (m *Demotion) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Places = append(m.Places, stringValue)
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SucceededUs", wireType)
+			}
+			m.SucceededUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SucceededUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12158,6 +12303,116 @@ func (m *Promotion) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnKeys", wireType)
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Earlier = append(m.Earlier, &Promotion{})
+			if err := m.Earlier[len(m.Earlier)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType == 0 {
+				var v TableID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= TableID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OwnTables = append(m.OwnTables, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OwnTables) == 0 {
+					m.OwnTables = make([]TableID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v TableID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= TableID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OwnTables = append(m.OwnTables, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnTables", wireType)
 			}
 		default:
 			iNdEx = preIndex

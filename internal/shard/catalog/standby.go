@@ -63,10 +63,11 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 		return api.Errorf(api.Error_INVALID, "this cluster has been promoted, and takes writes; run `ledgerline demote` there first")
 	}
 	role := e.role()
-	if next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead = nil, 0, 0, nil; next.Backup == role.Following.GetBackup() {
-		had := role.Following
-		next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead = had.Cuts, had.ApplyingUs, had.WholeInEra, had.IdsAhead
+	had := &api.Following{}
+	if next.Backup == role.Following.GetBackup() {
+		had = role.Following
 	}
+	next.Cuts, next.ApplyingUs, next.WholeInEra, next.IdsAhead, next.KeysOfUs = had.Cuts, had.ApplyingUs, had.WholeInEra, had.IdsAhead, had.KeysOfUs
 	if role.Demotion != nil { // The other cluster may have revoked some keys since. After a trial it has never had this one's own.
 		for _, key := range l.ahead.APIKeys() {
 			e.apiKey(key.Id).Followed = !c.UndoesTrial || !slices.Contains(role.Promotion.GetOwnKeys(), key.Id)
@@ -74,7 +75,11 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 	}
 	role.Epoch, role.Following, role.Demotion, role.Promotion, role.CalledOff = role.Epoch+1, next, nil, nil, false
 	for _, t := range standbyTables(l.ahead) {
-		e.table(t.Id).Standby.Follower = next.Follower
+		if c.UndoesTrial && slices.Contains(old.GetPromotion().GetOwnTables(), t.Id) { // It takes writes again, as before the trial.
+			e.table(t.Id).Standby = nil
+		} else {
+			e.table(t.Id).Standby.Follower = next.Follower
+		}
 	}
 	l.term.Log().Info("the standby has a new follower", "place", next.Place, "promoting", next.Promoting)
 	return nil
@@ -111,6 +116,9 @@ func (l *leader) demote(e *edit, c *api.Demote) *api.Error {
 	if role.Epoch++; newPlace {
 		role.Demotion.Places = append(role.Demotion.Places, c.Place)
 	}
+	if us := c.GetSucceededUs(); us > 0 && us < topology.BehindSinceUs(role.Demotion) {
+		role.Demotion.SucceededUs = us
+	}
 	return nil
 }
 
@@ -139,6 +147,9 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 		return roleChanged()
 	case following != nil && partial && !c.AcceptPartialCut:
 		return api.Errorf(api.Error_CONDITION_FAILED, "the standby has only a part of a cut")
+	case following != nil && !following.Promoting && !c.AcceptPartialCut && slices.ContainsFunc(tables, lacksUniqueIndex):
+		// Without the backup the follower is not stopped first, and may have begun that since the caller looked.
+		return api.Errorf(api.Error_CONDITION_FAILED, "a unique index of the standby is not ready")
 	}
 	promoted := &api.Role{Epoch: old.Epoch + 1, Promotion: old.Promotion}
 	checked := version.Has(l.ahead.Format, version.CheckedStandbys)
@@ -170,6 +181,14 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	}
 	if following != nil {
 		promoted.Promotion = &api.Promotion{Cluster: following.Cluster, Place: following.Place, CutUs: topology.LastCutUs(following), DemotedUs: c.DemotedUs}
+		for _, p := range c.Earlier[:min(len(c.Earlier), api.MaxEarlierPromotions)] {
+			promoted.Promotion.Earlier = append(promoted.Promotion.Earlier, &api.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
+		}
+	}
+	for _, t := range l.ahead.Tables() {
+		if t.Standby == nil && following != nil && checked {
+			promoted.Promotion.OwnTables = append(promoted.Promotion.OwnTables, t.Id)
+		}
 	}
 	for _, key := range l.ahead.APIKeys() {
 		if key.Followed {
@@ -181,6 +200,12 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	e.shard(api.CatalogShard).Role = promoted
 	l.term.Log().Info("cluster promoted")
 	return nil
+}
+
+func lacksUniqueIndex(t *api.Table) bool {
+	return slices.ContainsFunc(t.Indexes, func(x *api.Index) bool {
+		return x.Definition.Unique && topology.IndexNamed(t, x.Name) == x && x.State != api.Index_READY
+	})
 }
 
 // untilAllLogged is untilLogged for every table that a change of the role may have changed.
@@ -256,6 +281,10 @@ func (l *leader) noteStandbyStep(r *shard.Request, step *api.StandbyStep) {
 		l.confirm(r, func() {
 			answer(r, &wire.CatalogReply{Standby: decode[api.StandbyStep](l.machine.space.Get([]byte{standbyKey}))})
 		})
+		return
+	}
+	if err := l.unsureOfTime(); err != nil && step.CutUs != 0 { // The lag of the indexes is told by when a cut was reached.
+		r.Fail(err)
 		return
 	}
 	e, change := l.edit(), &wire.CatalogChange{}

@@ -10,7 +10,17 @@ How many they are depends on how long the machine takes to copy a disk or to sta
 **Fix.** The run records each time in which no two machines run on their own disks. A failed call is left out of the shares only if it lies wholly within such a time, and the same goes for a slice of time without writes.
 The limit is the same, and the time that a cluster takes to recover still counts against it. So the rule demands less of these runs than before, but only by calls that no correct store could answer.
 
-**What is left.** A cluster that is starved of CPU still fails the rule, and rightly so. Two such clusters shared those four CPUs under a load of 200, and the same test failed with 11 of 58 consistent queries.
-Half of its calls were then failing with no fault in force. The tests allow six cores for a cluster.
+**Runs since,** of the fault tests on those four CPUs. No run had a wrong answer or a cursor refused without cause.
+
+| Nodes | Passed | Failed |
+|---|--:|--:|
+| With the race detector, one cluster at a time, the machine's load about 100 to 160 | 15 | 0 |
+| Without it, beside other clusters, load about 200 | 17 | 0 |
+| With it, beside other clusters, load about 200 | 13 | 2 |
+
+In the first row the test of the copies had writes in 63 to 69% of its time, which the old rule counted as 43 to 48%.
+
+**What is left.** A cluster that is starved of CPU still fails the rule, and rightly so. Both failures were of the same test, whose worst shares were 11 of 58 and 14 of 82 consistent queries.
+About half of its calls were failing before the first fault. The tests allow six cores for a cluster.
 
 **Test.** Three cases of `TestProgress`.

@@ -22,8 +22,6 @@ const (
 	standByLook, standByFor = 200 * time.Millisecond, 5 * time.Second
 	// originalLook is how long a start is held up by a former address of the node that is silent.
 	originalLook = time.Second
-	// twinWait outlasts the looks of another process that is starting.
-	twinWait = 5 * time.Second
 	// maxLooksAtOthers bounds the looks at peers that a node does not work with. Each takes two new connections, and
 	// after a power cut a node of a large cluster makes hundreds of links.
 	maxLooksAtOthers = 8
@@ -45,7 +43,11 @@ func (n *node) findOriginal(ctx context.Context, id api.NodeID, view *topology.V
 		wg.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			reply, _ := n.lookAt(ctx, address, id) // One that does not answer is down, or hung and will be fenced.
+			var reply *wire.DiscoverReply
+			_ = n.dialer.Ask(address, func(peer wire.PeerClient) (err error) { // One that does not answer is down, or hung and will be fenced.
+				reply, err = peer.Discover(ctx, &wire.DiscoverRequest{Wanted: []api.NodeID{id}})
+				return err
+			})
 			mu.Lock()
 			defer mu.Unlock()
 			if other := reply.GetIdentity(); other.GetNode().GetStore() == self.Node.Store && other.GetRun() != self.Run {
@@ -74,37 +76,7 @@ func (n *node) refuseCopy(ctx context.Context, id api.NodeID, view *topology.Vie
 	for _, m := range view.Shard(api.CatalogShard).GetMembers() {
 		peers = append(peers, view.Node(m.Node).GetAddress())
 	}
-	other := n.findOriginal(ctx, id, view, peers...)
-	for until := time.Now().Add(twinWait); other != "" && n.awaitTwin(ctx, id, other, until); {
-		other = n.findOriginal(ctx, id, view, peers...)
-	}
-	return n.copyOf(other)
-}
-
-// awaitTwin reports whether another process of this store has ended before some time. If that is only starting too, it may have found
-// this one, and both would exit. So the one with the lower run waits. It never goes on while the other answers, or is merely silent.
-func (n *node) awaitTwin(ctx context.Context, id api.NodeID, address string, until time.Time) bool {
-	ctx, cancel := context.WithDeadline(ctx, until)
-	defer cancel()
-	for {
-		reply, err := n.lookAt(ctx, address, id)
-		if err != nil {
-			return ctx.Err() == nil && time.Now().Before(until)
-		}
-		serves := len(reply.Found) > 0 // Until then a process finds no node, not even itself.
-		if serves || reply.GetIdentity().GetRun() < n.transport.Identity().Run || !sleep(ctx, standByLook) {
-			return false
-		}
-	}
-}
-
-// lookAt asks the process at an address who it is, and where it knows a node to be.
-func (n *node) lookAt(ctx context.Context, address string, id api.NodeID) (reply *wire.DiscoverReply, err error) {
-	err = n.dialer.Ask(address, func(peer wire.PeerClient) (err error) {
-		reply, err = peer.Discover(ctx, &wire.DiscoverRequest{Wanted: []api.NodeID{id}})
-		return err
-	})
-	return reply, err
+	return n.copyOf(n.findOriginal(ctx, id, view, peers...))
 }
 
 // lookAgain returns a check for each new link, until the catalog has first answered. The original may have been out of reach

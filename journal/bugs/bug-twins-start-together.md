@@ -1,4 +1,4 @@
-# A node and its adopted copy that start together could both exit
+# A node and its adopted copy that start together can both exit (open)
 
 **Who found it.** The outside check's plan `twin`, at e3f7414d. Both processes stood by, started again within a millisecond of each other, and the copy exited with 1.
 
@@ -9,12 +9,11 @@ The node is then away until something starts it again. It is one node of its sha
 **Cause.** A process answers `Discover` as soon as its port is open, and `refuseCopy` takes any such answer for a process that serves. So two that are both still starting refuse each other.
 By reading, standing by leads there: [its tie-break](bug-node-and-copy-both-give-way.md) needs one of the two to know that it is the copy. After `adopt` neither does, so both start again at their first look. We did not stage that part.
 
-**Fix.** If the other process does not serve yet, the one with the lower run waits for up to 5 s. Once the other has ended it looks again, and goes on if it finds nobody. The one with the higher run exits at once, as before.
-An answer to `Discover` already shows whether a process serves, so no message changes.
+**A fix that failed** (20d634b99). If the other process did not serve yet, the one with the lower run waited for up to 5 s, and went on once the other had ended. To go on at once would not do, since the other may have taken
+its look before this one's port was open. Both had exited in one of 20 starts, and then did in none of 30, which showed less than we took it for.
 
-We first meant to let the lower run go on at once. But the other may have taken its look before this one's port was open, and then both would run.
+A tester then had both exit in 7 of 40 starts, against 5 of 40 without the fix. If the first looks miss, both begin to serve, and `lookAgain` ends each at its first link. So the fix is taken out.
 
-**Test.** `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether`, which was the expected failure. Its other process now ends, as a real one does.
-On real processes both had exited in one of 20 starts, and now did in none of 30. Once one of the two stood by instead of exiting.
+The same wait in `lookAgain` would keep a copy running for seconds beside an original that it has found, while its other links may miss that original. That look is what keeps old copies from becoming a majority, so we left it.
 
-**Cost.** A copy that is started while its original is starting can take 5 s longer to exit. It takes over if the original ends meanwhile, as it would if it were started then.
+**Test.** `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` is its expected failure.

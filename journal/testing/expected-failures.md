@@ -65,7 +65,8 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Two logs are damaged in their last second | `TestTwoLogsThatAreDamagedInTheirLastSecondMendThemselves`* | |
 | Logs are emptied while most nodes are stopped | `TestNodesGoOnAfterTheirLogsWereEmptiedWhileTheyWereStopped` | While they start |
 | A mended replica waits for a dead node | `TestAReplicaThatIsMendedNeedsNoAnswerOfADeadNode` | |
-| An abandoned disk beside a clock that is behind, after many reboots | `TestAnAbandonedDiskStopsNoRestoredNodeThatHadRebootedOftenWithItsClockBehind` | A clock that repeats itself, and a partner that is newer than the backup |
+| An abandoned disk with a catalog era of its own | `TestAnAbandonedDiskWithAnEraOfItsOwnStopsNoRestoredNode` | A backup from before data format 7, a clock that repeats itself, and a partner that is newer than the backup |
+| A node and its adopted copy start together | `TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether` | That standing by leads there, and the look at each new link |
 | A damaged replica waits | `TestAShardWithADamagedReplicaRejoinsUnaided` | |
 | `chown` after a crash | `TestAChownAfterAPowerCutMakesNoCopy` | |
 | Long stalls beside a dead voter | `TestLongStallsBesideADeadVoterStopOnlyTheirOwnWrites` | |

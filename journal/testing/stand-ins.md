@@ -38,4 +38,4 @@ Planted bugs are in `internal/lab/sim/testdata/planted`, and `go test ./internal
 
 **A failed attempt.** We first stopped the dispatcher's clock with `synctest`. That crashed, since calls are pooled with their channels, and a channel belongs to one bubble.
 
-The lead from the plan `twin` was [a bug](../bugs/bug-twins-start-together.md).
+The lead from the plan `twin` is [a bug, and open](../bugs/bug-twins-start-together.md).

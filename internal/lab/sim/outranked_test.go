@@ -10,8 +10,8 @@ import (
 )
 
 // returnAbandonedDisk has one machine reboot, and then restores all to before that. A second comes back on its abandoned disk,
-// which remembers the ranks of those reboots.
-func returnAbandonedDisk(t *testing.T, wallError time.Duration, reboots int) error {
+// which remembers the ranks of those reboots. If it has a catalog era of its own, the others cannot tell its history from a later one.
+func returnAbandonedDisk(t *testing.T, wallError time.Duration, reboots int, ownEra bool) error {
 	w, id := worldWithOneShard(t, 3)
 	slow, second := w.machines[0], w.machines[1]
 	slow.wallError = wallError
@@ -19,6 +19,10 @@ func returnAbandonedDisk(t *testing.T, wallError time.Duration, reboots int) err
 	for range reboots {
 		slow.reboot()
 		w.sleep(2 * time.Second)
+	}
+	if ownEra {
+		w.cutPower()
+		w.awaitRejoined()
 	}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: "later", Key: []string{"id"}, Shards: 1}}}, nil)
 	w.sleep(2 * time.Second)
@@ -36,23 +40,27 @@ func returnAbandonedDisk(t *testing.T, wallError time.Duration, reboots int) err
 	return nil
 }
 
+// A disk keeps only eight ranks of a partner. After more reboots than that, the restored node's is below them all.
+const manyReboots = 9
+
 func TestAnAbandonedDiskStopsNoRestoredNodeWhoseClockIsBehind(t *testing.T) {
 	t.Parallel()
 	for _, wallError := range []time.Duration{0, -4 * time.Hour} {
-		for _, reboots := range []int{1, 2, 7} {
-			if err := returnAbandonedDisk(t, wallError, reboots); err != nil {
-				t.Errorf("with a clock that is off by %v, and %d reboots: %v", wallError, reboots, err)
+		for _, c := range []struct {
+			reboots int
+			ownEra  bool
+		}{{1, false}, {2, false}, {7, false}, {manyReboots, false}, {1, true}, {6, true}} {
+			if err := returnAbandonedDisk(t, wallError, c.reboots, c.ownEra); err != nil {
+				t.Errorf("with a clock that is off by %v, and %+v: %v", wallError, c, err)
 			}
 		}
 	}
 }
 
-// The abandoned disk keeps only eight ranks, and the restored node's is below them all.
-func TestAnAbandonedDiskStopsNoRestoredNodeThatHadRebootedOftenWithItsClockBehind(t *testing.T) {
+func TestAnAbandonedDiskWithAnEraOfItsOwnStopsNoRestoredNode(t *testing.T) {
 	t.Parallel()
-	const reboots = 9
-	if err := returnAbandonedDisk(t, 0, reboots); err != nil {
+	if err := returnAbandonedDisk(t, 0, manyReboots, true); err != nil {
 		t.Fatalf("with a right clock: %v", err)
 	}
-	xfail.Known(t, "an abandoned disk takes a restored node for rolled back", returnAbandonedDisk(t, -4*time.Hour, reboots))
+	xfail.Known(t, "an abandoned disk takes a restored node for rolled back", returnAbandonedDisk(t, -4*time.Hour, manyReboots, true))
 }

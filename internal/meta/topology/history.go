@@ -53,6 +53,11 @@ func (h History) Has(era, version uint64) bool {
 	return len(h.Eras) == MaxEras && version <= h.Eras[0].After
 }
 
+// Abandoned reports whether this history has left an era before it came to some version. Unlike what it merely lacks, it will never have that.
+func (h History) Abandoned(era, version uint64) bool {
+	return era != h.CatalogEra() && h.next(era) != nil && !h.Has(era, version)
+}
+
 // Diverged reports whether each of two histories has something that the other lacks.
 func (h History) Diverged(other History) bool {
 	return !h.Has(other.CatalogEra(), other.Version) && !other.Has(h.CatalogEra(), h.Version)

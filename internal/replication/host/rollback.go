@@ -110,7 +110,7 @@ func (c *control) meetChallenges() {
 func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	verdict := h.rollbacks.Take(from, frame.Stamps, h.cfg.Clock.Now())
 	// The replicas of an unproven disk take no part, and it needs its witnesses' answers to learn that it is old.
-	if verdict == rollback.RolledBack && !h.control.escrows.unproven.Load() {
+	if verdict == rollback.RolledBack && !h.control.escrows.unproven.Load() && !h.isOutrankedByAbandoned(frame) {
 		h.noteRollback(from)
 	}
 	if verdict == rollback.Heed {
@@ -122,6 +122,13 @@ func (h *Host) checkStamps(from api.NodeID, frame *wire.Frame) []*wire.Envelope 
 	return slices.DeleteFunc(frame.Envelopes, func(e *wire.Envelope) bool {
 		return isReplicasTalk(e) && (e.GetRejoinQuery() == nil || !mayAsk) && !h.allows(verdict, e.ToShard)
 	})
+}
+
+// isOutrankedByAbandoned is for a frame that shows a rollback. A disk of an abandoned history remembers incarnations that a restore has undone.
+// To start again for those would stop the shards, since its answers do not come across the fork. Nor do its votes, so it has taken no write with
+// this node since that knew of the fork. The frame meets no challenge, so its sender counts as out of reach.
+func (h *Host) isOutrankedByAbandoned(frame *wire.Frame) bool {
+	return h.View().History().Abandoned(frame.CatalogEra, frame.Version) && h.rollbacks.EchoesAnother(frame.Stamps)
 }
 
 func (h *Host) allows(verdict rollback.Verdict, shard api.ShardID) bool {

@@ -12,6 +12,7 @@ import (
 //
 // A peer's own disk may be of a history that the cluster has abandoned, and have ranks from a time when the node's clock was ahead.
 // So the ranks that it has only stored do not shut out all lower ones, but only themselves and those below them all.
+// Even that can shut out a restored node, so one that knows the peer's history to be abandoned does not start again for its ranks.
 //
 // A copy that is started by mistake, and stopped again, has taken nothing from its original. So until it takes part it is a guest.
 // Its stamps are echoed, so that it can meet challenges, but they replace nothing that is known of the original.
@@ -39,6 +40,11 @@ func NextRank(last uint64, now time.Time) uint64 {
 
 // HighestRank returns the highest rank that the node is known to have had.
 func (d *Detector) HighestRank() uint64 { return max(d.cfg.Rank, d.outrankedBy.Load()) }
+
+// EchoesAnother reports whether what a peer has appended to a frame echoes another incarnation than this one.
+func (d *Detector) EchoesAnother(b []byte) bool {
+	return len(b) >= format6Bytes && readTrailer(b).echo.incarnation != uint32(d.cfg.Incarnation)
+}
 
 // outranks compares two incarnations that differ. Of two with one rank, the one that was heard first stands.
 func outranks(heard, other uint64) bool { return heard != 0 && heard >= other }

@@ -39,6 +39,12 @@ We also thought of a flow of their own in the lane's fair queue. That would have
 
 **The cost.** At a shard that is behind, walks by cursor are slower and are refused sooner, also those of quiet values. A first page may wait up to 10 ms longer for its window.
 
+## The line refused cheap pages
+
+A tester then found that full pages with bounds kept their turns while they waited at the gate. Beside a crowd of full first pages, 32 to 45% of the plain pages with bounds were refused, and none before the line.
+Now pages that check every row pass the line, since the gate bounds them as it used to, and a crowd at the gate alone makes no line. The test is `TestAPlainPageWithABoundDoesNotWaitBehindFullOnesAtTheGate`, which failed before.
+We did not have every page give up its turn at the gate: without leases they all go there, and would again stand before the first pages.
+
 ## What is left
 
 - **It has not been run on many machines,** so we do not know that a billion records now hold.

@@ -49,6 +49,32 @@ func TestAValuesFirstPagesDoNotWaitBehindACrowdOfPagesWithBounds(t *testing.T) {
 	}
 }
 
+func TestAPlainPageWithABoundDoesNotWaitBehindFullOnesAtTheGate(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	s.open("ann", 5000).succeeds()
+	s.Run(time.Second)
+	from := func(at int, full bool) *call {
+		return orders.query(&api.QueryRequest{Lower: &api.Bound{Fields: doc(`"at":%d`, at)}, Full: full, Limit: 50})
+	}
+	gate := orders.shard().Gate()
+	crowd := gate.Hold(1 << 20)
+	var full []*call
+	for at := range 30 {
+		full = append(full, from(at, true))
+		s.Run(time.Millisecond)
+	}
+	plain := from(0, false)
+	s.Run(100 * time.Millisecond)
+	s.expect(full[0].reply == nil, "the gate is open")
+	s.expect(plain.reply != nil, "the plain page waits")
+	plain.shows("ann")
+	gate.Release(crowd)
+	for _, c := range full {
+		c.shows("ann")
+	}
+}
+
 // The shard begins a page every 20 ms, and is asked for one every 5.
 func TestACrowdOnPagesOfLargeRecordsGetsAsManyAsCanBeRead(t *testing.T) {
 	s := begin(t)

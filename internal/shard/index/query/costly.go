@@ -42,10 +42,15 @@ func (s *Server) fanOut(req *shard.Request, rows int, work func()) {
 
 // rowsToCheck guesses how many rows a scan's first round will check. It leaves out those with marks, which are few.
 func (s *Server) rowsToCheck(p plan) int {
-	if !p.Whole && !p.Filtered() && !s.state.Index.Definition.CheckOnRead && !s.meetsUnleased(p) {
+	if !s.checksEveryRow(p) && !s.meetsUnleased(p) {
 		return 0
 	}
 	return min(p.Limit, maxChecks)
+}
+
+// checksEveryRow reports whether a page reads its rows at their sources even under leases.
+func (s *Server) checksEveryRow(p plan) bool {
+	return p.Whole || p.Filtered() || s.state.Index.Definition.CheckOnRead
 }
 
 // meetsUnleased reports whether more than a few of a page's rows lack a lease.

@@ -28,8 +28,10 @@ func (p plan) isInner() bool {
 }
 
 // mustLineUp lets an inner page pass the line while the shard keeps up, or a line that had once formed might never end.
+// So does one that is costly even then. The gate bounds those, and they would keep the cheap ones' turns while they wait there.
 func (s *Server) mustLineUp(p plan) bool {
-	return p.isInner() && (s.queuedScans+len(s.windows.atGate) >= innerAtOnce || s.entries.LacksLeases())
+	alwaysCostly := s.checksEveryRow(p) && p.Limit > fewRows
+	return p.isInner() && !alwaysCostly && (s.queuedScans >= innerAtOnce || s.entries.LacksLeases())
 }
 
 // lineUp calls begin once an inner page has its turn, unless the request is answered first.

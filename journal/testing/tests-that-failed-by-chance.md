@@ -19,7 +19,7 @@ None of these was the product's fault.
 | Test | Cause | Now |
 |---|---|---|
 | `TestEachInterruptEndsOneAwait`, in CI | `Readable` stayed armed from the round before. A sleep of 5 ms after `Interrupt` shows it 3 times of 3. | It asks the kernel whether the bell rings. |
-| `TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt`, in CI | A link that takes over 30 ms to open is suspect until its first answer, so the other follower was asked. A sleep of 200 ms before the welcome shows it 3 times of 3. | In a bubble, with the seven other tests of attestations. Those had tried three times, or allowed a tenth of their queries to fail. Now they count exactly. |
+| `TestAnInquiryIsNotUsedAgainWhileAFollowerMayStillAnswerIt`, in CI | A link that takes over 30 ms to open is suspect until its first answer, so the other follower was asked. A sleep of 200 ms before the welcome shows it 3 times of 3. | In a bubble, with the other tests of attestations. Those had tried three times, or allowed a tenth of their queries to fail. Now they count exactly. |
 | Thirteen tests of `client`, such as `TestRemembersTheLeader` | They count tries, and their client was thought to be patient. But it only suspected no node. A call that takes 150 ms brings probes all the same. Others needed an answer within 200 ms or 3 s. | Every test on fake nodes runs in a bubble, with its assertions unchanged. Those with a `Loop` cannot, and there no call counts as slow. |
 | `TestConnectionsThatHaveNotShakenHandsMakeWay` | It waited for the oldest stranger to go. One of the older half whose first byte is still unread goes first, by design. | One of the older half must go. `TestStrangersMakeWayByAddressAndThenByAge` has the order. |
 | `TestASocketThatIsNeverEmptyStarvesNoOtherAndCanBeStopped` | One poll slept 1,000 times for 10 µs, and each sleep waits for a CPU. | It sleeps at every sixteenth read. |
@@ -31,6 +31,7 @@ We broke the product in fifteen ways, such as not shunning a late follower, lett
 ## Tests that start processes
 
 Threads of the tests and of their nodes were held about twice a second. The 64 tests that are new since 0.2.0 in six packages passed three times each.
+Then every package under `test` but `upgrade` and `outside` ran once so, whole.
 
 `TestANodeRepairsDamageToAnyFile` failed in two of its five cases, at a load of 250: all replicas were healthy, but for a minute some shard was not with its preferred leader.
 Another run passed, and its metrics showed hand-overs for `lane_busy` in every case. A lane that is late under load gives leaders away, and keeps them away twice or four times as long at each relapse, for up to ten minutes.
@@ -50,3 +51,6 @@ It has two costs. Such tests cannot be parallel, since a pooled call's channel m
 
 `TestAConnectionIsKeptWhileItsBytesMove` fails if its process runs for only a twentieth of the time, since its node is then truly silent for 5 s. It passed 11 runs of 11 at a quarter.
 It needs the kernel's count of delivered bytes, and a writer that waits in the kernel, so it cannot run in a bubble.
+
+Three fault runs failed once each, with held threads at a load of 220 to 260, where a run of 25 s took two to six minutes: `TestKeysAreLinearizableThroughKills`, `TestEveryPromiseHoldsThroughRestoresOfAMajority`
+and `TestEveryPromiseHoldsThroughCopiesThatNobodyAdopts`. They answered too few calls, or had a lag of 2.2 and 8.2 s in the audit. None had a wrong answer. Those limits are their point, so they stay. We did not trace them further.

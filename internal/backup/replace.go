@@ -80,10 +80,11 @@ func tookOverSince(view *topology.View, m *archive.Manifest) bool {
 
 // undoesTrial reports whether a backup's cluster is known not to have had the API keys of one that was promoted. Keys go along with
 // the writes. So it follows those back, promotion by promotion, and must come to where the two parted without passing that cluster.
+// A cut only names a promotion here, since the clusters' clocks may differ.
 func undoesTrial(self uint64, own *api.Promotion, m *archive.Manifest) bool {
-	promoted := m.Cluster
+	promoted, after := m.Cluster, own.GetAfter()
 	for _, from := range m.Lineage() {
-		if promoted == own.GetCluster() && from.CutUs <= own.GetCutUs() {
+		if after != nil && promoted == own.Cluster && from.Cluster == after.Cluster && from.CutUs == after.CutUs {
 			return true
 		}
 		if promoted = from.Cluster; promoted == self || promoted == 0 {

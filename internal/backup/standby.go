@@ -214,6 +214,8 @@ func (f *follower) fence(ctx context.Context, view *topology.View, m *archive.Ma
 	follow := &api.FollowBackup{Epoch: view.Role().GetEpoch(), Following: following}
 	if f.checksEras = version.Has(view.Format, version.CheckedStandbys); f.checksEras {
 		following.ChecksEras, following.Shards, following.CallOffs = true, uint32(f.Shards), uint32(m.CallOffs)
+		last := m.Lineage()[0]
+		following.After = &api.Promotion{Cluster: last.Cluster, CutUs: last.CutUs}
 		follow.UndoesTrial = undoesTrial(view.Cluster, view.Role().GetPromotion(), m)
 	}
 	err := alter(ctx, f.client, &api.AlterRequest{Change: &api.AlterRequest_FollowBackup{FollowBackup: follow}})

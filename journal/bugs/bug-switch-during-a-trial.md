@@ -9,6 +9,10 @@
 **The rule now.** Keys go along with the writes. So a promotion lists up to 16 that led to it, and the backup has that list. West follows it back, and keeps its own keys only if it
 comes to where the two parted without passing west. Wherever the list ends early, the keys go, as they did.
 
+**A hole in that fix.** At first it found where the two parted by comparing cuts, as the rule before it had. A tester put east's clocks ten minutes ahead, and a real switch back passed for a trial:
+west kept a revoked key, and its former table took writes beside east's. A follower now notes the other cluster's last promotion when it begins, and the list must come to that very one.
+If that note is old, the way back is only longer.
+
 | Other ways | Why not |
 |---|---|
 | Keep them if nobody has followed west | West cannot know. The `demote` that ends a trial makes a backup with its keys, and `promote --without-backup` leaves no trace there. |

@@ -63,6 +63,9 @@ func (l *leader) followBackup(e *edit, c *api.FollowBackup) *api.Error {
 		return api.Errorf(api.Error_INVALID, "this cluster has been promoted, and takes writes; run `ledgerline demote` there first")
 	}
 	role := e.role()
+	if next.After != nil {
+		next.After = &api.Promotion{Cluster: next.After.Cluster, CutUs: next.After.CutUs}
+	}
 	had := &api.Following{}
 	if next.Backup == role.Following.GetBackup() {
 		had = role.Following
@@ -181,6 +184,7 @@ func (l *leader) promote(e *edit, c *api.Promote) *api.Error {
 	}
 	if following != nil {
 		promoted.Promotion = &api.Promotion{Cluster: following.Cluster, Place: following.Place, CutUs: topology.LastCutUs(following), DemotedUs: c.DemotedUs}
+		promoted.Promotion.After = following.After
 		for _, p := range c.Earlier[:min(len(c.Earlier), api.MaxEarlierPromotions)] {
 			promoted.Promotion.Earlier = append(promoted.Promotion.Earlier, &api.Promotion{Cluster: p.Cluster, CutUs: p.CutUs})
 		}

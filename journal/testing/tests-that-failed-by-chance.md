@@ -54,3 +54,5 @@ It needs the kernel's count of delivered bytes, and a writer that waits in the k
 
 Three fault runs failed once each, with held threads at a load of 220 to 260, where a run of 25 s took two to six minutes: `TestKeysAreLinearizableThroughKills`, `TestEveryPromiseHoldsThroughRestoresOfAMajority`
 and `TestEveryPromiseHoldsThroughCopiesThatNobodyAdopts`. They answered too few calls, or had a lag of 2.2 and 8.2 s in the audit. None had a wrong answer. Those limits are their point, so they stay. We did not trace them further.
+
+The Python and TypeScript clients' tests against scripted nodes use real time, with timeouts from 0.2 s. They passed six runs each with the process stopped for up to 500 ms about twice a second, and were not changed.

@@ -113,7 +113,7 @@ A verdict is by reading only, unless it says what was run. [Another entry](tests
 | `TestASocketThatIsNeverEmptyStarvesNoOtherAndCanBeStopped` | Its reader sleeps at every sixteenth read. | As strict. Run: both forms hang if a poll reads until the socket is empty. Neither notices the loss of `ReadsPerPoll` alone, since a short read ends the poll too. |
 | The eight tests of attestations | They run on a fake clock, and count exactly. | Stricter. The test of a late follower now also wants it asked again after 5 s, and the mute follower's test has its 100 queries. Run: they fail without shunning, without the rest, without the link's hold on an inquiry, and with `second-follower-is-not-asked`. |
 | The client's tests on fake nodes, and that of the log's queue | They run on a fake clock. | As strict: no assertion has changed. Their sockets ignore deadlines, and are no longer TCP's. **Looser with a `Loop`,** where no call counts as slow. The same cases still have slow calls without one. |
-| The expected failures for twins and for an abandoned disk | They are tests. The second is still expected to fail after nine reboots. | Stricter. Run: the test of twins fails if both wait. It covers only `refuseCopy`, and not the later looks. |
+| The expected failure for an abandoned disk | Its old case is a test, with more. It now fails only after nine reboots, with a disk that has an era of its own. | Stricter. The test of twins is as it was, since that fix has been taken back. |
 | `TestAnOperatorsCheckWaitsOutAShortStall`, and two planted bugs | They follow the new code. | Stricter, and the same bugs. Run: both are caught. |
 | `TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts` | It waits for the catalog's time and its steps, and not for a second. It restores the last moment a minute later if the catalog says that no leader saw the step back. | **Looser, and right.** After a stall the product refuses that minute on purpose. But the test takes its word for it, so it would pass if the catalog always said so. |
 | The expected failure for an earlier backup at a reused place | It is a test of real processes, and a table of seven cases. | Stricter. The old control is among the cases. |

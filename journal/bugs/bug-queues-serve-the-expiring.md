@@ -17,4 +17,8 @@ Each refusal took a turn of the lane, and those are long beside such pages. So a
 
 **The cost.** A call that would have been served in the last third or half of its time is now `overloaded`. With the default timeout that is so only for large pages.
 
+**The fix made relays refuse too early,** as the next tester found. A relay gives a shared page with tokens about 100 ms, and the queues took that for its callers' time. Around bursts 1 to 10% of such pages were `overloaded`, though they had 5 s.
+The short time travels in the message, so the queue cannot tell. To serve each asker alone would multiply the calls in a real overload. So a page that is refused under a shortened deadline is tried once more, still shared, with 3 s.
+The finder's script then had no refusal in 6,000 pages, twice, and `TestASharedPageThatIsRefusedForItsShortDeadlineIsTriedOnceMore` failed before. It costs an overloaded shard one more call for each such window, in which a late token can hold up the others for 3 s.
+
 **What is left.** A crowd's large pages are refused after 3 s and not at once, and 2% of them still timed out. Identical ones are not shared.

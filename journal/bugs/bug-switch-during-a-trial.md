@@ -11,7 +11,7 @@ comes to where the two parted without passing west. Wherever the list ends early
 
 **A hole in that fix.** At first it found where the two parted by comparing cuts, as the rule before it had. A tester put east's clocks ten minutes ahead, and a real switch back passed for a trial:
 west kept a revoked key, and its former table took writes beside east's. A follower now notes the other cluster's last promotion when it begins, and the list must come to that very one.
-If that note is old, the way back is only longer.
+If that note is old, the way back is longer. The tester showed that it can then end early, at a promotion without the backup from before the trial, and the keys and tables go. The guide says so.
 
 | Other ways | Why not |
 |---|---|

@@ -56,3 +56,9 @@ Three fault runs failed once each, with held threads at a load of 220 to 260, wh
 and `TestEveryPromiseHoldsThroughCopiesThatNobodyAdopts`. They answered too few calls, or had a lag of 2.2 and 8.2 s in the audit. None had a wrong answer. Those limits are their point, so they stay. We did not trace them further.
 
 The Python and TypeScript clients' tests against scripted nodes use real time, with timeouts from 0.2 s. They passed six runs each with the process stopped for up to 500 ms about twice a second, and were not changed.
+
+A later run of all checks failed `TestANodeWithABadSectorRejoinsOnceItsShardsAreSafeElsewhere` and `TestHalfASnapshotDoesNotPassForWhole` within the same three minutes, while other work raised the load above 300.
+Nodes took 15 to 44 s from listening to serving, and writes 3 s. One test could not create its table in a minute, and the other was still copying after one. Both had passed with held threads, and neither was changed.
+
+Their logs showed a small fault of the product, which is not mended. Once a machine has 1,024 notes of clusters, each new directory's node looks at all of them to remove the oldest (`fingerprint.noteLeft`).
+Nodes that start together pick the same one, so the rest warn without need, and the notes grow. This machine had 4,300. We did not measure what that adds to a start.

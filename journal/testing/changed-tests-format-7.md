@@ -98,7 +98,7 @@ The two tests of `restore --at` after fast clocks wait another 5 s for a moment 
 
 ## With the mends of tests that failed by chance
 
-A model that had written none of the changes read every removed or altered line of the tests, the checkers, the simulation and the models since 9da4970ae.
+A model that had written none of the changes read every removed or altered line of the tests, the checkers, the simulation and the models from 9da4970ae to fa87fd259.
 A verdict is by reading only, unless it says what was run. [Another entry](tests-that-failed-by-chance.md) has the causes.
 
 | Test | Change and reason | Review |
@@ -117,3 +117,4 @@ A verdict is by reading only, unless it says what was run. [Another entry](tests
 | `TestAnOperatorsCheckWaitsOutAShortStall`, and two planted bugs | They follow the new code. | Stricter, and the same bugs. Run: both are caught. |
 | `TestNoMomentIsRestoredThatLacksWritesAfterAJumpBetweenTwoCuts` | It waits for the catalog's time and its steps, and not for a second. It restores the last moment a minute later if the catalog says that no leader saw the step back. | **Looser, and right.** After a stall the product refuses that minute on purpose. But the test takes its word for it, so it would pass if the catalog always said so. |
 | The expected failure for an earlier backup at a reused place | It is a test of real processes, and a table of seven cases. | Stricter. The old control is among the cases. |
+| `TestATrialIsUndoneOnlyIfTheWritesAreKnownNotToHavePassedThroughIt` | An earlier switch is told by the promotion that the follower has noted, and not by an earlier time. | Stricter. The old case is kept with that note, and there are five more. |

@@ -11,6 +11,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Nodes that are given up still run | `TestAPairThatWasGivenUpBehindACutStopsServing` | A pause that stops all clocks |
 | A give-up misses a node that runs for an instant | `TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes` | |
 | An adopted backup outranks the live nodes | `TestTheLiveClusterOutranksAnOldBackupThatGaveItUp` | |
+| Undoing a trial drops own tables | `TestUndoingATrialKeepsTheStandbysOwnTablesThoughAnotherWasPromotedWithoutItsBackup` | Keys; a switch before the trial; format 6 |
 | Old snapshots become the cluster | `TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake` | |
 | A move leaves a directory without `disown` | `TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine`, `TestAnOriginalThatRanOnIsACopyThoughEitherWasAdopted`* | |
 | Disks from before a join or an undrain | `TestSnapshotsWaitForANodeThatCameIntoUseSince` | |
@@ -27,7 +28,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | An import is resumed late | `TestAnImportThatIsResumedLateGoesByItsRecords` | |
 | The segments of an inexact scan | `TestTheSegmentsOfAnIndexHaveARowThatHasJustChangedItsValue` | An index of several shards |
 | Two tokens from before format 7 | `TestATokenFromBeforeFormat7IsNewAfterTenMinutes`, `TestTheTokenOfASplitThatWasLostBeforeFormat7IsRefused` | |
-| Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup` | |
+| Two primaries | `TestAnOldSideCannotTellAPromotionFromAStoppedBackup`, `TestAnOldSideIsBehindSinceAPromotionThatItsBackupLacks` | |
 | A jump that looks like a correction, or that the catalog has missed | `TestAJumpThatIsNeverSetRightLooksLikeACorrection`, `TestAJumpThatIsOverBeforeTheCatalogReturnsIsKept` | A jump with a long power cut |
 | Paging by `after` | `TestAWalkByAfterNoticesARowThatItsTokenMovesBehindIt` | A repeated row; DynamoDB's keys |
 | Fast uptimes | None | They cannot be told from correct runs. |

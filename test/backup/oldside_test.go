@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (r rig) writeLines(count int) (path string) {
@@ -157,4 +160,45 @@ func TestUndoingATrialKeepsTheStandbysOwnTables(t *testing.T) {
 	s.has("accounts", p.read("accounts"))
 	s.has("own", want)
 	s.put("own", account{8, "8", "after the trial"})
+}
+
+func TestUndoingATrialKeepsTheStandbysOwnTablesThoughAnotherWasPromotedWithoutItsBackup(t *testing.T) {
+	p := smallPair(t)
+	east, west, north := p.rig, p.standby, newRig(t, local.Config{Nodes: 1})
+	west.createAccounts("own", 3)
+	west.followNewBackup(east)
+	withoutBackup := backup.PromoteOptions{WithoutBackup: true, AcceptPartialCut: true}
+	_, err := backup.Promote(t.Context(), west.Client, withoutBackup)
+	west.check(err)
+	east.demote(north.followNewBackup(east))
+	_, err = north.promoteHere("")
+	north.check(err)
+	north.demote(east.followNewBackup(north))
+	_, err = backup.Promote(t.Context(), east.Client, withoutBackup)
+	east.check(err)
+	west.demote(west.folder())
+	west.followNewBackup(east)
+	var broken error
+	if west.view().TableNamed("own") == nil {
+		broken = errors.New("its own table is dropped")
+	}
+	xfail.Known(t, "undoing a trial can drop the standby's own tables", broken)
+}
+
+func TestAnOldSideIsBehindSinceAPromotionThatItsBackupLacks(t *testing.T) {
+	p := smallPair(t)
+	p.check(p.standby.followOnce(p.place, ""))
+	_, err := p.promote(backup.PromoteOptions{WithoutBackup: true, AcceptPartialCut: true})
+	p.check(err)
+	p.standby.put("accounts", account{1, "1", "new"})
+	written := time.Now()
+	time.Sleep(2 * time.Second) // So that the demotion is well after the write.
+	p.demote(p.place)
+	var broken error
+	if read := p.Table("accounts").GetAll(t.Context(), client.Fields{"id": 1})[0]; read.Err != nil {
+		t.Fatal(read.Err)
+	} else if age := time.Since(written); read.Lag < age-time.Second {
+		broken = fmt.Errorf("it lacks a write of %v ago, and its lag is %v", age, read.Lag)
+	}
+	xfail.Known(t, "an old side understates its lag after a promotion without its backup", broken)
 }

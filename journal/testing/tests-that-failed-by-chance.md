@@ -60,5 +60,5 @@ The Python and TypeScript clients' tests against scripted nodes use real time, w
 A later run of all checks failed `TestANodeWithABadSectorRejoinsOnceItsShardsAreSafeElsewhere` and `TestHalfASnapshotDoesNotPassForWhole` within the same three minutes, while other work raised the load above 300.
 Nodes took 15 to 44 s from listening to serving, and writes 3 s. One test could not create its table in a minute, and the other was still copying after one. Both had passed with held threads, and neither was changed.
 
-Their logs showed a small fault of the product, which is not mended. Once a machine has 1,024 notes of clusters, each new directory's node looks at all of them to remove the oldest (`fingerprint.noteLeft`).
+Their logs showed a small fault of the product, [since mended](../bugs/bug-machine-notes-grow.md). Once a machine has 1,024 notes of clusters, each new directory's node looks at all of them to remove the oldest (`fingerprint.noteLeft`).
 Nodes that start together pick the same one, so the rest warn without need, and the notes grow. This machine had 4,300. We did not measure what that adds to a start.

@@ -101,10 +101,24 @@ func noteLeft(dir, name string) error {
 	}
 	entries, err := os.ReadDir(dir)
 	if len(entries) > maxLeftNotes {
-		oldest := slices.MinFunc(entries, func(a, b fs.DirEntry) int { return cmp.Compare(writtenAt(a), writtenAt(b)) })
-		err = os.Remove(filepath.Join(dir, oldest.Name()))
+		err = removeOldest(dir, entries, len(entries)-maxLeftNotes)
 	}
 	return errors.Join(err, syncPath(note), syncPath(dir), syncPath(filepath.Dir(dir)))
+}
+
+// removeOldest allows for other nodes of the machine that remove the same ones.
+func removeOldest(dir string, entries []fs.DirEntry, count int) error {
+	times := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		times[entry.Name()] = writtenAt(entry)
+	}
+	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return cmp.Compare(times[a.Name()], times[b.Name()]) })
+	for _, entry := range entries[:count] {
+		if err := os.Remove(filepath.Join(dir, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func writtenAt(entry fs.DirEntry) int64 {

@@ -5,7 +5,7 @@ Each ran on a virtual machine of 32 AMD EPYC cores that did nothing else. Its me
 
 ## Beside 0.2.0 and PostgreSQL
 
-Three rounds of `bench/compare.sh` at eef71b05, with 30 s for each rate. None was void, all kept the limits, and our audits passed. [The CSV](../../bench/results/peers.csv) has every row, and [the last one](../results/peers-4f40daba.csv) is kept.
+Three rounds of `bench/compare.sh` at eef71b05, with 30 s for each rate. None was void, all kept the limits, and our audits passed. [The CSV](../results/peers-eef71b05.csv) has every row, and [the one before](../results/peers-4f40daba.csv) is kept.
 This version ran 30,000 a second on the same cluster first, and 0.2.0 began afresh, which favours that one's writes.
 
 | At 100,000 a second | Target | 0.2.0 | Now |
@@ -18,6 +18,24 @@ This version ran 30,000 a second on the same cluster first, and 0.2.0 began afre
 
 So the CPU and the logins' p99 have not moved. The pages' p99 is an eighth lower. The p99.9 of 51 ms, with which this work began, did not come back in any run of 0.2.0 on these machines, and 27 ms was the nearest.
 At 30,000 a second we took 342 µs and PostgreSQL 230, with a lookup p99 of 0.93 and 1.3 ms.
+
+### Again, after the last fixes
+
+Sign-ups then came to take two commits, and admission changed. So we ran the three rounds again at aed80b2f, in the same way, and [these rows](../../bench/results/peers.csv) are the READMEs'.
+The host withheld 0.01 to 0.67%, so none was void. No call failed. This version's audits passed, and 0.2.0 was not audited.
+
+| At 100,000 a second | Target | 0.2.0 | aed80b2f |
+|---|--:|--:|--:|
+| Nodes' µs an operation | 120 | 145, 142, 142 | **141, 144, 141** |
+| Slower lookup's p99 | 1.5 | 2.29, 1.67, 1.99 | **1.76, 1.88, 1.64** |
+| Its p99.9 | 6 | 18, 4.3, 5.7 | 5.5, 4.7, 4.2 |
+| A close's p99 | 25 | 17, 9.9, 16 | 13, 13, 11 |
+| A sign-up's p99 | 25 | 15, 8.6, 15 | 16, 16, 15 |
+| A change of email's p99 | 25 | 17, 9.9, 18 | 17, 17, 16 |
+
+**The second commit shows in the writes of an email, and nowhere else.** A sign-up's p99 was 1.0 to 1.2 times a create's in 0.2.0 and at eef71b05, and is 1.7 times now. That is 6 ms more at 100,000 a second, and 2 ms at 30,000. We did not time that change alone.
+At 30,000 a second we took 340 µs and PostgreSQL 242, with a lookup p99 of 0.88 and 1.4 ms. PostgreSQL's first run broke the writes' limit, with a p99 of 196 ms against 5.2 and 4.6 in the others.
+It was the first to fill that much of the machine's disk, and the host withheld most in it. We did not trace it.
 
 ## Ten minutes at 100,000 a second: the limits did not hold
 

@@ -241,6 +241,54 @@ func TestSnapshotsDoNotRedeemTheEscrowsOfClaimsThatTimedOut(t *testing.T) {
 	w.allCommit(settleTimeout, "once the third is back")
 }
 
+// The witnesses never hear the pair's later runs, which would spend the escrows, and whose ranks would show the snapshots
+// that they are old (package rollback). So they have only the catalog's word that the pair has gone on without them.
+func TestWitnessesLearnFromTheCatalogThatAnEscrowIsOutlived(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 9)
+	holders, catalog := w.holders(id), w.holders(api.CatalogShard)
+	inCatalog := func(m *machine) bool { return slices.Contains(catalog, m) }
+	pair := slices.DeleteFunc(slices.Clone(holders), inCatalog)[:2]
+	witnesses := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool {
+		return inCatalog(m) || slices.Contains(holders, m)
+	})
+	mend, snapshots := w.cutOffTogether(slices.Concat(pair, witnesses)), map[*machine]*disk{}
+	for _, m := range pair {
+		m.stopAndWait()
+		snapshots[m] = m.copyDisk()
+	}
+	mend()
+
+	mend = w.cutOffTogether(witnesses)
+	for _, m := range pair {
+		m.startAgain(true)
+	}
+	w.sleep(10 * time.Second)
+	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+		w.fail("the write: %v", err)
+	}
+	w.sleep(2 * time.Second) // The third must have the write too, since both other disks are about to lose it.
+	switchOff(holders...)
+	mend()
+	w.sleep(5 * time.Second)
+
+	// The snapshots need the catalog to end their absence. Its nodes forget the ranks of those that are not their partners.
+	for _, m := range catalog {
+		m.crash(false)
+		m.boot()
+	}
+	w.sleep(5 * time.Second)
+	for _, m := range pair {
+		m.disk = snapshots[m]
+		m.startAgain(true)
+	}
+	if w.leadsAndAnswers(id, pair...) {
+		w.fail("the snapshots serve")
+	}
+	slices.DeleteFunc(holders, func(m *machine) bool { return slices.Contains(pair, m) })[0].startAgain(true)
+	w.allCommit(settleTimeout, "once the third is back")
+}
+
 // The catalog cannot tell the witnesses that the node has gone on without them. Whoever has heard that run would
 // show the snapshot later that it is old (package rollback), but is out of reach by then.
 func TestASnapshotDoesNotRedeemAnEscrowWhoseClaimTimedOutBesideADeadCatalog(t *testing.T) {
@@ -300,6 +348,37 @@ func TestADiskThatIsUnprovenMakesNoEscrow(t *testing.T) {
 			w.fail("both disks have served")
 		}
 	}
+}
+
+// The snapshot meets only three nodes, none of which has heard the first disk's run and could show it that it is old
+// (package rollback). They are too few to redeem the old escrow, but enough to witness a new one.
+func TestAnUnprovenDiskMakesNoEscrowWithNodesThatMissedItsOriginal(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 9)
+	holders, catalog := w.holders(id), w.holders(api.CatalogShard)
+	m, partner, behind := holders[0], holders[1], holders[2]
+	near := append(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool {
+		return slices.Contains(holders, m) || slices.Contains(catalog, m)
+	})[:2], behind)
+	m.stopAndWait()
+	snapshot, mend := m.copyDisk(), w.cutOffTogether(near)
+	if m.startAgain(true); !w.leadsAndAnswers(id, m, partner) {
+		w.fail("the first disk does not serve")
+	}
+	m.crash(true)
+	switchOff(partner)
+	mend()
+
+	mend = w.cutOffTogether(append(near, m))
+	m.disk = snapshot
+	m.boot()
+	m.stopAndWait()
+	if m.startAgain(true); w.leadsAndAnswers(id, m, behind) {
+		w.fail("both disks have served")
+	}
+	mend()
+	partner.startAgain(true)
+	w.allCommit(settleTimeout, "once the partner is back")
 }
 
 // An escrow says that a disk is current, and not that its node is still wanted.

@@ -110,8 +110,8 @@ func (n *node) copyOf(address string) error {
 	if address == "" {
 		return nil
 	}
-	return fmt.Errorf("data directory %s is a copy of the one that the node at %s is serving, and would take its place; "+
-		"stop that node first, or rehearse a restore on a network of its own", n.Dir, address)
+	return fmt.Errorf("data directory %s is a copy of the one that the node at %s is serving, or its original, and would take its place; "+
+		"if this is the one to keep, stop that node first, and otherwise leave it off, or rehearse a restore on a network of its own", n.Dir, address)
 }
 
 // rolledBack ends a run because the peer at an address has heard more of this node than it knows. If that came from a copy

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +52,12 @@ func TestOneOfANodeAndItsAdoptedCopyRunsIfTheyStartTogether(t *testing.T) {
 		broken = errors.New("each takes itself for the copy, and exits")
 	}
 	xfail.Known(t, "a node and its adopted copy that start together can both exit", broken)
+}
+
+// An original that wakes beside its running copy is refused too, and cannot tell which of the two it is.
+func TestARefusedTwinDoesNotClaimToBeTheCopy(t *testing.T) {
+	said := (&node{dataDir: &datadir.Dir{}}).copyOf("n2:7000").Error()
+	if !strings.Contains(said, "or its original") || !strings.Contains(said, "if this is the one to keep") {
+		t.Errorf("it says: %s", said)
+	}
 }

@@ -748,6 +748,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [Failing seeds after the features of format 4](seeds-of-format-4.md)
 - [Failing seeds after tie-breaks and transactions](seeds-of-ties-and-transfers.md)
 - [A machine's notes grew past their bound](bug-machine-notes-grow.md)
+- [A woken original called itself the copy](bug-woken-original-calls-itself-the-copy.md)
 - [Three commands left out what an operator must know](bug-commands-that-left-something-out.md)
 - [Four bugs that only load or size could reach](bug-new-data-path.md)
 - [Two leads that are waits, and no bugs](bug-waits-that-stay.md)

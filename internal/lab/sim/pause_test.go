@@ -10,6 +10,9 @@ import (
 
 // An index's leader is paused with both its clocks, and a source waits out its lease and changes an email. The followers
 // cannot reach each other, so the leader still leads when it resumes. It hears nothing from the source until it has answered.
+//
+// But the followers heed it only once it has heard all its partners (package rollback), so a change that is merely held up
+// races the answer. Where the source is silenced, its machine is heard and the change is not.
 func TestALeaderWhoseClocksHaveStoppedGoesByItsFollowers(t *testing.T) {
 	t.Parallel()
 	for name, definition := range map[string]*api.IndexDefinition{
@@ -19,12 +22,13 @@ func TestALeaderWhoseClocksHaveStoppedGoesByItsFollowers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			queryAfterAPause(t, definition)
+			queryAfterAPause(t, definition, false)
+			queryAfterAPause(t, definition, true)
 		})
 	}
 }
 
-func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
+func queryAfterAPause(t *testing.T, definition *api.IndexDefinition, silenced bool) {
 	const pause = 5 * time.Second
 	w := &signUps{world: plainWorld(t, 1, func(s *settings) { s.aim, s.giveUpAfter = aimAt(fleetSize), time.Minute })}
 	w.load = newWorkload(w.world)
@@ -59,6 +63,10 @@ func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
 			m.links[leader.machine.number].busyUntil = resumeAt + 100*time.Millisecond
 		}
 	}
+	if silenced {
+		w.silenced, w.silencedFor = w.shardOf(id), []api.ShardID{index}
+		w.after(pause+time.Second, func() { w.silenced = 0 })
+	}
 	leader.machine.stopClocks(pause)
 	leader.freeze(pause)
 	w.sleep(3 * time.Second)
@@ -80,7 +88,7 @@ func queryAfterAPause(t *testing.T, definition *api.IndexDefinition) {
 	w.await("the answers", func() bool { return len(pages) == 3 })
 
 	if page := pages["old"]; page == nil || len(page.Records) > 0 {
-		t.Errorf("the old email gets %v", page)
+		t.Errorf("silenced %t: the old email gets %v", silenced, page)
 	}
 	if definition.Unique {
 		return

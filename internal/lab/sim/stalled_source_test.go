@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -306,8 +307,8 @@ type keptByChildren struct {
 	snapshots map[*machine]*disk
 }
 
-func newKeptByChildren(t *testing.T, seed uint64) *keptByChildren {
-	w := &signUps{world: plainWorld(t, seed, func(s *settings) { s.aim = aimAt(fleetSize) })}
+func newKeptByChildren(t *testing.T, seed uint64, adjust ...func(*settings)) *keptByChildren {
+	w := &signUps{world: plainWorld(t, seed, append(adjust, func(s *settings) { s.aim = aimAt(fleetSize) })...)}
 	w.load = newWorkload(w.world)
 	w.load.byEmail.definition.Shards = 1
 	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 1}}
@@ -370,22 +371,39 @@ func TestNoLoginIsDeniedWhoseRecordOnlyAStalledChildHasKept(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 3; seed++ {
 		w := newKeptByChildren(t, seed)
-		for _, m := range w.machines {
-			m.parted = 0
-		}
-		holders := w.holders(w.child)
-		for _, m := range holders {
-			m.parted = w.child
-		}
-		w.bootAll(w.snapshots)
-		w.sleep(4 * time.Second)
-		dark := holders[slices.IndexFunc(holders, func(m *machine) bool { return w.snapshots[m] != nil })]
-		dark.crash(true)
-		dark.held++
-		w.sleep(4 * time.Second)
+		w.stallChild()
 		w.deniesNoLogin()
 		if reply, err := w.logIn("nobody"); err != nil || len(reply.GetQuery().GetRecords()) > 0 {
 			w.fail("the login of an unknown email gets %v, %v", reply, err)
 		}
 	}
+}
+
+// Before format 7 a child cannot list the values of its records, so the index must wait for it.
+func TestNoLoginIsDeniedWhoseRecordAStalledChildCannotList(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		w := newKeptByChildren(t, seed, func(s *settings) { s.format = uint32(version.ScannedValues) - 1 })
+		if w.stallChild(); version.Has(w.view.Format, version.ScannedValues) {
+			w.fail("the cluster has gone on to format %d", w.view.Format)
+		}
+		w.deniesNoLogin()
+	}
+}
+
+// stallChild starts the machines that were put back. The child gets no majority, and then one of those goes dark.
+func (w *keptByChildren) stallChild() {
+	for _, m := range w.machines {
+		m.parted = 0
+	}
+	holders := w.holders(w.child)
+	for _, m := range holders {
+		m.parted = w.child
+	}
+	w.bootAll(w.snapshots)
+	w.sleep(4 * time.Second)
+	dark := holders[slices.IndexFunc(holders, func(m *machine) bool { return w.snapshots[m] != nil })]
+	dark.crash(true)
+	dark.held++
+	w.sleep(4 * time.Second)
 }

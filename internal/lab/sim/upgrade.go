@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -41,7 +42,7 @@ func (m *machine) newestFormat() uint32 {
 	if m.releaseOf(m.disk.store).next {
 		return nextFormat
 	}
-	return version.Known.Newest
+	return cmp.Or(m.format, version.Known.Newest)
 }
 
 func (w *world) planUpgrade(within time.Duration) {

@@ -84,3 +84,44 @@ At 1b9e992c, with a load of about 85, two clients' tests lacked `--force`, and `
 That fits a stall of 350 ms, but its log shows nothing, and we have not traced it. Four more runs side by side passed. It [failed again](../bugs/bug-short-stall-fails-replicas-verify.md) at 996acde1, in a fresh clone on an idle machine, where all else passed.
 
 At 1b9e992c and a change of documents, 384 of the 390 outside scripts passed, without their controls. The six that [have stand-ins](stand-ins.md) could not be staged.
+
+## The last checks
+
+A run of CI at 9da4970a failed on two unit tests that had always passed. [Those and their kind](tests-that-failed-by-chance.md) came first. Three testers had 9da4970a, and four had the fixes that followed.
+
+| Part | Finds | Made by a fix | The worst | Still open |
+|---|--:|--:|---|---|
+| The core beyond its capacity | 3 | | [Three queues](../bugs/bug-queues-serve-the-expiring.md) served only what was about to time out. | |
+| Clients, held to the promises | 2 | 1 | Two counts crashed two nodes of three, with no fault. | [An inexact scan's segments](../bugs/bug-segments-lack-a-moved-row.md) |
+| The operator's tools | 2 | | An old side understated its lag, and undoing a trial dropped the standby's own tables. | A part of each |
+| Fixes of recovery and cursors | 2 | 1 | An abandoned disk stopped all shards after a restore from before the upgrade. | A part of that; twins, whose fix is taken out |
+| Fixes of overload | 2 | 2 | A third of the plain pages with bounds were refused beside full ones. | |
+| Fixes of guards and standbys | 3 | 2 | A switch back passed for a trial beside fast clocks. | Two cases in which a trial costs own tables |
+| The outside checks | 1 | 1, probably | A woken original called itself the copy. | |
+
+None saw a lost write, or a wrong page or login. Nobody has tried to break the second try of a relayed page, the bound on a machine's notes, or a twin's new message.
+
+These ran at a94da515, on a machine with a load average of up to 630. The product has since changed only in those notes and that message.
+
+| Check | Result |
+|---|---|
+| The outside scripts | 382 of 390 passed, and none failed. Six never can be staged, and two could not that time. One of those passed when run again. The other, of a client beside a cut-off node, failed one of four more runs. A copy of it failed at 9da4970a too, in what looks like the known wait after a demotion. |
+| The controls of the open bugs' scripts | 83 of 83 |
+| The outside plans, with seed 70317 | 27 of 33 held, and one cannot be staged. `twin` broke as above, and `disks` by the known wait after a backup from before a re-imaging. Two missed limits of time, and one broke by a rule that missed a row's move. Those three held when run again. |
+| Six recorded runs with new seeds | Four held. Two broke only the 2 s of lag, and held when run again at less load. |
+| A cluster, a backup and a standby of 0.2.0, upgraded under load and faults | Both runs lost nothing, as in twelve runs of earlier commits. |
+| All planted bugs | 471 were caught. [Three](escaped-bugs-of-disks.md) and [three more](escaped-bugs-of-logins-and-twins.md) escaped, and are caught now. |
+| The models' full checks | All ended as expected, in 70 minutes at 9da4970a. The one model that came later is among the quick checks. |
+
+Of 4,500 new schedules at 9da4970a, four failed: two by [the rule on cursors](../bugs/bug-cursor-refused-without-a-move.md), one by the abandoned disk, and one by [a late give-up](../bugs/seed-of-a-late-give-up.md).
+
+CI on the same overloaded machine, at f6e856d7, failed six process tests. They missed limits of time, of lag or of progress, and gave no wrong answer. We did not trace them further.
+
+More leads that are not settled:
+
+- With the catalog down, `certs revoke` revokes a paused node's certificate without `--force`.
+- Seven nodes on four CPUs with 2,150 HTTP callers had 3 to 7 s of lag and few refusals, on a very busy machine.
+- Transactions of two records with timeouts under 0.5 s dipped to 2% of their capacity for some seconds. A flood of sign-ups for one taken email had up to 30% of other logins refused.
+- A crowd of pages with bounds on a value that is spread 12 wide had 76% of its first pages refused, as before their line.
+- Beside a throttled index, the fixes of overload may fail more calls: 40 against 8, in one run each.
+- On a starved machine `status` once called two running nodes down, and advised giving them up.

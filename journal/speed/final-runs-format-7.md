@@ -35,7 +35,7 @@ The host withheld 0.01 to 0.67%, so none was void. No call failed. This version'
 
 **The second commit shows in the writes of an email, and nowhere else.** A sign-up's p99 was 1.0 to 1.2 times a create's in 0.2.0 and at eef71b05, and is 1.7 times now. That is 6 ms more at 100,000 a second, and 2 ms at 30,000. We did not time that change alone.
 At 30,000 a second we took 340 µs and PostgreSQL 242, with a lookup p99 of 0.88 and 1.4 ms. PostgreSQL's first run broke the writes' limit, with a p99 of 196 ms against 5.2 and 4.6 in the others.
-It was the first to fill that much of the machine's disk, and the host withheld most in it. We did not trace it.
+It was its first on that machine, and the host withheld most in it. We did not trace it.
 
 ## Ten minutes at 100,000 a second: the limits did not hold
 
@@ -88,6 +88,33 @@ Three runs of `bench worst-hour --duration 160s --audit=false` at 4a449105, none
 | Writes' p99 during the build | 25 | 48, 51, 61 | **34, 64, 35** |
 
 Most of the gain after the kill is [a generator that keeps up](../recovery/failover-timeline.md), and not a quicker failover. While the zone is cut off, the slow node is in a third of the majorities.
+
+### Six more, after the last fixes: the goal did not hold
+
+The goal is that six runs of six fail at most 0.001% of their calls, and no query with a token. **Two did.** One valid run failed, and so did three void ones. These are the same command at aed80b2f, in order, on one machine. No answer was wrong, and none was audited.
+
+| | Goal | 1 | 2 | 3 | 4\* | 5\* | 6\* |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| CPU withheld, % | 1 | 0.12 | 0.03 | 0.03 | 1.95 | 9.2 | 6.5 |
+| Failed calls, % | 0.001 | **0.155** | 0 | 0 | **1.0** | **0.0044** | **2.2** |
+| Failed queries with a token | 0 | **325** | 0 | 0 | **3,089** | **204** | **28,792** |
+| Other failed lookups | | 828 | 0 | 0 | 9,466 | 35 | 36,958 |
+| Failed writes | | 11,261 | 0 | 0 | 66,288 | 112 | 84,169 |
+| The stages in which they failed | | `return` | | | `cut`, `heal` | `slow`, `cut` | All but `calm` and `build` |
+| Lookup p99 in the 10 s after the kill | 10 | 5.9 | 2.9 | 2.9 | 2.6 | 8.7 | **21,100** |
+| The slowest lookup then | 100 | 97 | 77 | **102** | 78 | **102** | **21,500** |
+| Lookup p99 in the 10 s after the return | 10 | **246** | 2.9 | 2.9 | 2.7 | **40** | **failed** |
+| Lookup p99 in the 10 s after the cut | 10 | **30** | **29** | **27** | **30** | **901** | **failed** |
+| The slowest lookup in the whole cut | | 610 | 299 | 326 | failed | 4,227 | failed |
+| Lookup p99 of the whole run | 10 | **32** | **19** | **18** | **7,930** | **5,210** | **failed** |
+| Writes' p99 during the build | 25 | **836** | 21 | 22 | 22 | **44** | **failed** |
+| The build, in 1,000 rows a second | 200 | **87** | **144** | **86** | **155** | **86** | **24** |
+
+**We do not know why the first run failed.** All of its 12,414 failures were `overloaded`, and fell between the killed node's return and the cut. Its writes had been slow during the build already, which ended some seconds before the return.
+It was the machine's first run, as PostgreSQL's bad one above was, so a disk that is slow when first written would fit. A fault in the new admission would fit as well. We did not sample the disk, and ran no earlier commit in turn.
+
+The void runs show what a host that withholds CPU does. The fourth refused 78,843 calls as `overloaded` in the cut and after it healed, and we have only the whole run's share of withheld CPU to set against that.
+In the sixth, about half of the failures were `overloaded`, and most of the rest `unavailable`.
 
 ## HTTP, and a light load
 

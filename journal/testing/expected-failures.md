@@ -50,6 +50,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | Entry | Test | Not shown |
 |---|---|---|
 | One or two reboots, two long stops or a demoted voter beside a dead machine | `TestAConnectedMajorityDoesNotWait` | A backup from before a re-imaging, whose wait an ordinary test demands. A reboot during a move. |
+| Two long stops beside a dead and a demoted member of a catalog of five | `TestACatalogServesThoughTheVoterThatStayedUpIsBehind` | Two dead members; other shards of five |
 | A copy of a paused node that has been answered | `TestACopyThatHasAskedInVainLeavesItsOriginalAlone` | |
 | A planned stop | `TestAMajorityServesBesideAPlannedStop` | |
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |

@@ -56,6 +56,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 | A reboot while a copied directory catches up | `TestACopyCatchesUpUnaidedBesideAReboot`* | A power cut then |
 | A machine stays dark after a power cut | `TestAClusterServesAfterAPowerCutThoughOneMachineStaysDark`* | |
 | Restores of different ages | `TestOldReplicasDoNotWaitForALaterOneThatTheyHaveGivenUp` | |
+| A power cut and a restore just after a move | `TestShardsRejoinAfterAPowerCutAndARestoreJustAfterAMove` | Its cause. It replays a seed. |
 | A restored disk is over half full | `TestAStaleDiskOverHalfFullIsRebuiltUnaided` | |
 | A disk with abandoned writes waits | `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` | |
 | A range of keys is out for good | `TestChildrenServeThoughTheirParentIsLostAtTheCutover` | |

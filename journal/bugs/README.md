@@ -543,6 +543,7 @@ found in commit 9fffcf1, and are numbered worst first. [The known issues](../../
 - [A replica that has got back all that it lost waits for a dead node (open)](bug-mended-replica-waits.md)
 - [A catalog of five waits for a dead node, since its only voter that stayed up is behind (open)](bug-voter-that-stayed-up-is-behind.md)
 - [Replicas wait for each other after a power cut and a restore just after a move (open)](bug-replicas-wait-for-each-other-after-a-move.md)
+- [A replica ignored a hand-over during a move (open)](bug-hand-over-ignored-during-a-move.md)
 - [The simulation kept a retired node silent, and expected the cluster to wait for it (open)](bug-simulation-misses-a-retirement.md)
 - [An abandoned disk takes a restored node for rolled back, and shards stop (partly open)](bug-abandoned-disk-outranks-a-restored-node.md)
 - [A bad sector in a small file kept its node down for good](bug-bad-sector-in-a-small-file.md)

@@ -111,11 +111,13 @@ These ran at a94da515, on a machine with a load average of up to 630. The produc
 | Six recorded runs with new seeds | Four held. Two broke only the 2 s of lag, and held when run again at less load. |
 | A cluster, a backup and a standby of 0.2.0, upgraded under load and faults | Both runs lost nothing, as in twelve runs of earlier commits. |
 | All planted bugs | 471 were caught. [Three](escaped-bugs-of-disks.md) and [three more](escaped-bugs-of-logins-and-twins.md) escaped, and are caught now. |
+| 20,000 new schedules, from seed 13000000 | **Four failed,** and all are open: [a catalog of five waits](../bugs/bug-voter-that-stayed-up-is-behind.md), [replicas wait for each other](../bugs/bug-replicas-wait-for-each-other-after-a-move.md), [a hand-over is ignored](../bugs/bug-hand-over-ignored-during-a-move.md), and [one is staged wrongly](../bugs/bug-simulation-misses-a-retirement.md). |
 | The models' full checks | All ended as expected, in 70 minutes at 9da4970a. The one model that came later is among the quick checks. |
 
 Of 4,500 new schedules at 9da4970a, four failed: two by [the rule on cursors](../bugs/bug-cursor-refused-without-a-move.md), one by the abandoned disk, and one by [a late give-up](../bugs/seed-of-a-late-give-up.md).
 
 CI on the same overloaded machine, at f6e856d7, failed six process tests. They missed limits of time, of lag or of progress, and gave no wrong answer. We did not trace them further.
+It then passed in two fresh clones: at ab214329 beside the schedules, and at 80e25553, in 19 minutes. At that commit each of the five scripts of collapses passed three times in a row, without its control.
 
 More leads that are not settled:
 

@@ -89,6 +89,7 @@ forms that none shows. Tests with a star were written for this comparison, and e
 
 | Entry | Test | Not shown |
 |---|---|---|
+| A hand-over is ignored | `TestAHandOverDuringAMoveIsNotIgnored` | Its cause. It replays a seed. |
 | A restore across a split refuses a kept token | `TestATokenOutlastsARestoreThatKeepsOnlyItsOwnChild` | |
 | An old partial transaction goes unnamed | `TestALostTransactionIsNamedHoweverManyFollowIt` | Those from before format 5, or just before a split |
 | A `request_id` under wrong clocks | `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid`, `TestARightIDIsTakenAfterARestartThoughHalfOfTheClocksAreSlow` | |
